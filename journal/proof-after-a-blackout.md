@@ -47,6 +47,9 @@ That alone would bring back [K13](bugs/k13-a-deposed-leader-has-the-same-revisio
 To begin an era whenever there are such entries would compact after many busy blackouts, since a leader syncs each batch before it sends it. So an entry before the gap puts just those revisions in doubt.
 It counts one revision for each entry, and so may cover a few too many. The voters remember the count only in memory. If the new leader has restarted since it was told, it leaves a plain gap.
 
+We had thought that to do just what `resume` does needed nothing more. But a recovery also promises things of [receipts](bugs/w2402-a-vanished-records-receipt-was-accepted.md)
+and [backups](bugs/l2403-a-backup-of-vanished-writes-was-rotated-out.md), which a test found broken within minutes.
+
 ## The numbers
 
 A prototype of 32 lines gave these, on seeds from 88,100,000. Each pair is before and after.

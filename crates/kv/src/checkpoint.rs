@@ -4,7 +4,7 @@
 //! first chunk  1 revision compacted era clock leases keys auth_records auth_enabled? auth_revision trim_units
 //!              and, after a forced recovery or a restore, or if more follows: history_began log_began
 //!              and, from version 2, if there is a gap or one is due: leaps_in_doubt count (after end)*
-//!              and, from version 5, if any revisions are in doubt: (after last)*
+//!              and, from version 5, if there has been a resumption: count (after last)* count (term nonce kept_to)*
 //! then         2 (lease ttl deadline fresh)*       in order of id; `fresh` is 0, or 1 + the margin
 //! then         3 (revision offset body)*            in order of key
 //! then         4 change*                           roles, users and tokens, as in `auth/change.rs`

@@ -6,7 +6,8 @@
 //! action   0 | 1 lease ttl | 2 lease (renew) | 3 lease (revoke) | 4 revision (compact)
 //!          | 5 checkpoint? anchor (trim unit) | 6 bytes (a record of the log service) | 7 era
 //!          | 8 lease margin (renew) | 9 change (to users, roles or tokens: see `auth/change.rs`)
-//!          | 10 revision (a gap after it; from version 2) | 11 revision (those after it are in doubt; from version 5)
+//!          | 10 revision (a gap after it; from version 2)
+//!          | 11 revision term nonce kept_to (a resumption, with the revisions after that in doubt; from version 5)
 //! change   body prev | 0 0 shared rest prev (a deletion, whose key begins with `shared` bytes of the last change's)
 //! body     key 0 (a deletion) | key version created lease value
 //! prev     0 (none) | 1 offset | 2 revision place body | 3 (forgotten)
@@ -17,6 +18,7 @@
 use crate::api::{LeaseId, Margin, Revision};
 use crate::auth;
 use crate::codec::{Malformed, Sink, Source};
+use crate::gaps::Resumed;
 use crate::leases::MAX_TTL_SECONDS;
 use crate::record::{Header, LogOffset, Record};
 use crate::write_id::WriteTag;
@@ -76,8 +78,9 @@ pub enum Action {
     Auth(auth::Change),
     /// Skips the revisions between this one and the entry's own. See [`RevisionGap`](crate::RevisionGap).
     GapAfter(Revision),
-    /// Comes before a gap. The revisions after this one, up to the entry's own, may also have gone to writes that have vanished.
-    InDoubtAfter(Revision),
+    /// Comes before the gap that a person has accepted. The revisions after this one, up to the entry's own, may also have gone to
+    /// writes that have vanished.
+    Resumed(Revision, Resumed),
 }
 
 /// Where to find the version that a change replaced.
@@ -312,7 +315,10 @@ impl Action {
             }
             Action::Era(era) => numbers(&[7, i64::from(*era)]),
             Action::GapAfter(revision) => numbers(&[10, revision.0]),
-            Action::InDoubtAfter(revision) => numbers(&[11, revision.0]),
+            Action::Resumed(revision, resumed) => {
+                numbers(&[11, revision.0]);
+                resumed.encode(out);
+            }
             Action::LogRecord(record) => {
                 numbers(&[6]);
                 out.bytes(record);
@@ -340,7 +346,7 @@ impl Action {
             6 => Action::LogRecord(Bytes::copy_from_slice(from.bytes()?)),
             9 => Action::Auth(auth::Change::decode(from)?),
             10 => Action::GapAfter(Revision(from.natural()?)),
-            11 => Action::InDoubtAfter(Revision(from.natural()?)),
+            11 => Action::Resumed(Revision(from.natural()?), Resumed::decode(from)?),
             7 => Action::Era(from.number()?.try_into().map_err(|_| Malformed)?),
             _ => return Err(Malformed),
         })

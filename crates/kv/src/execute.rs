@@ -134,11 +134,12 @@ impl Store {
         self.note(Action::GapAfter(after), context)
     }
 
-    /// The entry before a gap, if the last `count` entries may be a deposed leader's, and in the place of others that vanished.
-    pub fn doubt_last_entries(&mut self, count: u64, context: ExecContext) -> Effects {
+    /// The entry before a gap that a person has accepted. The last `count` entries may be a deposed leader's, and in the place of
+    /// others that vanished.
+    pub fn resume(&mut self, resumed: crate::Resumed, count: u64, context: ExecContext) -> Effects {
         // Each revision takes an entry.
         let after = Revision(self.revision.0.saturating_sub_unsigned(count).max(0));
-        self.note(Action::InDoubtAfter(after), context)
+        self.note(Action::Resumed(after, resumed), context)
     }
 
     fn check_room_for_a_lease(&self, meter: &Meter) -> Result<(), Error> {

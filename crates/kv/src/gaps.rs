@@ -14,6 +14,31 @@ use std::sync::Arc;
 /// With one more, the history up to the oldest is given up.
 const MAX_GAPS: usize = 64;
 
+/// Of the entries before the oldest of so many resumptions, none is known to have been kept.
+const MAX_RESUMPTIONS: usize = 8;
+
+/// A forced recovery that kept the history. Indexes are used again after one, so receipts must tell its two sides apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Resumed {
+    /// Of the leader that went on.
+    pub term: u32,
+    /// Two leaders can have one term.
+    pub nonce: u32,
+    /// Whatever had been committed before it, up to this index, is a part of its history.
+    pub kept_to: u64,
+}
+
+impl Resumed {
+    pub(crate) fn encode(&self, out: &mut Vec<u8>) {
+        [self.term.into(), self.nonce.into(), self.kept_to].into_iter().for_each(|number| out.number(number));
+    }
+
+    pub(crate) fn decode(from: &mut Source) -> Result<Resumed, Malformed> {
+        let mut word = || u32::try_from(from.number()?).or(Err(Malformed));
+        Ok(Resumed { term: word()?, nonce: word()?, kept_to: from.number()? })
+    }
+}
+
 /// No revision lies between these two, and the keys are the same at both.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RevisionGap {
@@ -47,6 +72,8 @@ pub(crate) struct Gaps {
     pub leaps_in_doubt: u32,
     /// The revisions after the first of each pair, up to the second, are in doubt. Oldest first.
     in_doubt: Arc<Vec<(Revision, Revision)>>,
+    /// Oldest first.
+    pub resumptions: Arc<Vec<Resumed>>,
 }
 
 impl Gaps {
@@ -60,10 +87,21 @@ impl Gaps {
     }
 
     /// The next gap will follow `last`. A new leader may say so again, if its predecessor's gap was cut.
-    pub fn doubt(&mut self, after: Revision, last: Revision) {
+    pub fn resume(&mut self, resumed: Resumed, after: Revision, last: Revision) {
+        let resumptions = Arc::make_mut(&mut self.resumptions);
+        resumptions.push(resumed);
+        if resumptions.len() > MAX_RESUMPTIONS {
+            resumptions.remove(0);
+            resumptions[0].kept_to = 0;
+        }
         let in_doubt = Arc::make_mut(&mut self.in_doubt);
         let earlier = in_doubt.pop_if(|it| it.1 == last).map_or(after, |it| it.0);
         in_doubt.push((after.min(earlier), last));
+    }
+
+    /// For a store whose history has ended. Receipts outlast that.
+    pub fn without_revisions(&self) -> Gaps {
+        Gaps { resumptions: self.resumptions.clone(), ..Gaps::default() }
     }
 
     /// If `revision` is in doubt, where the gap after it ends.
@@ -76,10 +114,12 @@ impl Gaps {
         out.number(self.leaps_in_doubt.into());
         out.number(self.list.len() as u64);
         self.list.iter().flat_map(|gap| [gap.after, gap.end]).for_each(|revision| out.signed(revision.0));
-        self.in_doubt
-            .iter()
-            .flat_map(|&(after, last)| [after, last])
-            .for_each(|revision| out.signed(revision.0));
+        if !self.resumptions.is_empty() {
+            out.number(self.in_doubt.len() as u64);
+            self.in_doubt.iter().flat_map(|&(after, last)| [after, last]).for_each(|it| out.signed(it.0));
+            out.number(self.resumptions.len() as u64);
+            self.resumptions.iter().for_each(|resumed| resumed.encode(out));
+        }
     }
 
     pub fn decode(from: &mut Source) -> Result<Gaps, Malformed> {
@@ -87,13 +127,17 @@ impl Gaps {
         for _ in 0..from.number()? {
             list.push(RevisionGap { after: Revision(from.natural()?), end: Revision(from.natural()?) });
         }
-        let mut in_doubt = Vec::new();
-        while !from.is_empty() && in_doubt.len() <= MAX_GAPS {
-            in_doubt.push((Revision(from.natural()?), Revision(from.natural()?)));
+        let (mut in_doubt, mut resumptions) = (Vec::new(), Vec::new());
+        if !from.is_empty() {
+            for _ in 0..from.number()? {
+                in_doubt.push((Revision(from.natural()?), Revision(from.natural()?)));
+            }
+            for _ in 0..from.number()? {
+                resumptions.push(Resumed::decode(from)?);
+            }
         }
+        let (in_doubt, resumptions) = (Arc::new(in_doubt), Arc::new(resumptions));
         let is_sound = list.len() <= MAX_GAPS && list.iter().flat_map(|gap| [gap.after, gap.end]).is_sorted();
-        is_sound
-            .then(|| Gaps { list: list.into(), leaps_in_doubt, in_doubt: in_doubt.into() })
-            .ok_or(Malformed)
+        is_sound.then(|| Gaps { list: list.into(), leaps_in_doubt, in_doubt, resumptions }).ok_or(Malformed)
     }
 }

@@ -54,7 +54,7 @@ pub use deletions::Deletions;
 pub use effects::{Action, Effects, PrevVersion};
 pub use execute::ExecContext;
 pub use filling::{ChunkPlace, fill_from_chunk, fill_from_entry};
-pub use gaps::RevisionGap;
+pub use gaps::{Resumed, RevisionGap};
 pub use index::{ColdStore, IndexLoader, IndexPart, IndexedKeys, Trail};
 pub use links::{Link, Links};
 pub use meter::{Cost, Meter};

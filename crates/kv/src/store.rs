@@ -4,7 +4,7 @@ use crate::api::{Command, Credential, Error, Keys, LeaseId, Resource, Revision};
 use crate::auth::{Auth, Grants};
 use crate::codec::Malformed;
 use crate::effects::{Action, Effects, PrevVersion};
-use crate::gaps::{Gaps, RevisionGap};
+use crate::gaps::{Gaps, Resumed, RevisionGap};
 use crate::leases::Leases;
 use crate::meter::Meter;
 use crate::record::{Change, LogOffset, Record};
@@ -96,6 +96,16 @@ impl Store {
     /// The gap that has skipped `revision`.
     pub fn gap_at(&self, revision: Revision) -> Option<RevisionGap> {
         self.gaps().iter().rfind(|gap| gap.after < revision).copied().filter(|gap| gap.contains(revision))
+    }
+
+    /// Whether `revision` was skipped or is in doubt, so that whoever has seen it may have seen a write that has vanished.
+    pub fn may_be_of_a_lost_write(&self, revision: Revision) -> bool {
+        self.gap_at(revision).is_some() || self.gaps.end_after_doubt_of(revision).is_some()
+    }
+
+    /// The last forced recoveries that kept the history, oldest first.
+    pub fn resumptions(&self) -> &[Resumed] {
+        &self.gaps.resumptions
     }
 
     /// What [`Store::apply_doubt`] has been told since the last gap. If it is not zero, the next entry must leave one.
@@ -242,8 +252,7 @@ impl Store {
         if revision > self.revision {
             Err(Error::FutureRevision)
         } else if revision.0 > 0 && revision < self.compacted.max(self.trim_units.floor)
-            || self.gap_at(revision).is_some()
-            || self.gaps.end_after_doubt_of(revision).is_some()
+            || self.may_be_of_a_lost_write(revision)
         {
             Err(Error::Compacted)
         } else {
@@ -303,7 +312,7 @@ impl Store {
     pub(crate) fn end_history(&mut self) {
         (self.compacted, self.history_began) = (self.revision, self.revision);
         self.trim_units = TrimUnits::after(self.revision);
-        self.gaps = Gaps::default();
+        self.gaps = self.gaps.without_revisions();
     }
 
     /// Puts or deletes one key, and returns the version that it had.
@@ -362,7 +371,7 @@ impl Store {
                     self.trim_units.floor = self.trim_units.floor.max(forgotten.end);
                 }
             }
-            &Action::InDoubtAfter(after) => self.gaps.doubt(after, self.revision),
+            &Action::Resumed(after, resumed) => self.gaps.resume(resumed, after, self.revision),
             Action::TrimUnit { checkpoint, anchor } => {
                 let unit =
                     TrimUnit { start: effects.offset, anchor: anchor.clone(), revision: self.revision };

@@ -59,7 +59,7 @@ impl Folder {
         folder.sync_all()?;
         super::lookout::withdraw_note(&dir);
         writeln!(out, "Saved and verified {}: {}.", file.display(), crate::contents(&store))?;
-        self.rotate(&file, name, out)
+        self.rotate(&file, name, &store, out)
     }
 
     /// A download that was cut off may have filled the disk. One that is under way is left alone.
@@ -90,10 +90,14 @@ impl Folder {
 
     /// Only a backup of the same history makes an older one needless. Another cluster, or this one after a forced
     /// recovery, may be empty, and the backups that would go are then the very ones that are needed.
-    fn rotate(&self, newest: &Path, now: Name, out: &mut impl Write) -> Result<()> {
+    fn rotate(&self, newest: &Path, now: Name, store: &Store, out: &mut impl Write) -> Result<()> {
         let archive = Archive::open(&self.dir)?;
-        let (others, before_gaps) =
+        let (others, mut before_gaps) =
             (archive.backups.iter().filter(|it| it.path != newest), archive.backups_before_gaps());
+        // These may have the only copy of writes that a blackout took.
+        let is_in_a_gap = |name: Name| store.may_be_of_a_lost_write(name.revision);
+        before_gaps
+            .extend(others.clone().filter(|it| it.name.is_some_and(is_in_a_gap)).map(|it| it.path.clone()));
         let mut others = Vec::from_iter(others.filter_map(|it| Some((it.name?, &it.path))));
         // By revision first, since a clock may be set back.
         others.sort_by_key(|(name, _)| (name.revision, name.at));
@@ -149,4 +153,26 @@ async fn within_patience<T>(call: impl Future<Output = Result<T, tonic::Status>>
     let answer =
         tokio::time::timeout(PATIENCE, call).await.map_err(|_| anyhow!("no answer within {PATIENCE:?}"))?;
     answer.map_err(|error| anyhow!("{}", error.message()))
+}
+
+/// L2403.
+#[test]
+fn a_backup_of_a_revision_that_a_blackout_took_is_kept() -> Result<()> {
+    use caulk_node::kv::{ExecContext, Revision};
+    let (dir, mut store) = (tempfile::tempdir()?, Store::default());
+    let (kept, end) = (store.revision().0, 1 << 32);
+    store.leave_gap(Revision(end), ExecContext { offset: 0, lease_clock: Default::default(), salt: 0 });
+    let name = |revision| Name {
+        at: SystemTime::now(),
+        cluster: 7,
+        history: Revision(0),
+        revision: Revision(revision),
+    };
+    let names = [kept, kept + 3, end].map(name);
+    let files = names.map(|name| dir.path().join(name.to_string()));
+    files.iter().try_for_each(|file| fs::write(file, ""))?;
+    let folder = Folder { dir: dir.path().into(), keep: 1, keep_for: None };
+    folder.rotate(&files[2], names[2], &store, &mut Vec::new())?;
+    assert_eq!(files.map(|file| file.exists()), [false, true, true]);
+    Ok(())
 }

@@ -76,7 +76,7 @@ impl Cost {
         match self {
             Cost::Nothing => "would give up nothing",
             Cost::NoKnownWrite => {
-                "would give up no known write, but a missing or damaged disk may have had later ones"
+                "would give up no known write, but disks that are missing, damaged or lost power may have had later ones"
             }
             Cost::Records => {
                 "would keep every known key, but not the log service's records in unreadable entries"

@@ -5,8 +5,8 @@ use crate::api::Chunks;
 use crate::packet::Packet;
 use bytes::Bytes;
 use caulk_consensus::{
-    Batch, Chain, Change, ChangeError, Condition, Configuration, Consensus, EntryId, EntryRange, LeaderId,
-    Loaded, Log, LossCause, Member, Step, Time,
+    Batch, Chain, Change, ChangeError, Condition, Configuration, Consensus, EntryId, EntryRange, EraRecord,
+    LeaderId, Loaded, Log, LossCause, Member, Step, Time,
 };
 use caulk_storage::{Draft, Failure, Indexes, Reader, Suspect};
 use std::sync::Arc;
@@ -26,9 +26,20 @@ impl Replica {
         self.consensus().map_or(self.context.era, Era::of)
     }
 
-    /// The forced recoveries that this history has been through, as far as they are on record.
-    pub fn eras(&self) -> &[caulk_consensus::EraRecord] {
-        self.consensus().and_then(|it| it.forced_recovery()).map_or(&[], |forced| forced.configuration.eras())
+    /// The forced recoveries that are on record, oldest first. Those that began no era are known only to the `store`.
+    pub fn eras(&self, store: Option<&caulk_kv::Store>) -> Vec<EraRecord> {
+        let forced = self.consensus().and_then(|it| it.forced_recovery());
+        let mut eras = forced.map_or(Vec::new(), |forced| forced.configuration.eras().to_vec());
+        let is_one_unrecorded = forced.is_some() && eras.is_empty();
+        eras.extend(store.iter().flat_map(|store| store.resumptions()).map(|it| EraRecord {
+            term: it.term,
+            nonce: it.nonce.into(),
+            kept_to: it.kept_to,
+            unreadable: None,
+        }));
+        eras.sort_by_key(|record| record.term);
+        eras.first_mut().filter(|_| is_one_unrecorded).into_iter().for_each(|first| first.kept_to = 0);
+        eras
     }
 
     /// The cluster has reported a loss, or this node has found that its history is not the cluster's.
@@ -252,9 +263,9 @@ impl Replica {
         self.with_open(|open, context| open.propose(context, draft))?
     }
 
-    /// See [`Consensus::entries_in_doubt`].
-    pub fn entries_in_doubt(&self, leaps: u32) -> u64 {
-        self.consensus().map_or(0, |consensus| consensus.entries_in_doubt(leaps))
+    /// See [`Consensus::resumption`].
+    pub fn resumption(&self, leaps: u32) -> Option<caulk_consensus::Resumption> {
+        self.consensus()?.resumption(leaps)
     }
 
     /// See [`Consensus::age_next_entry`].

@@ -67,6 +67,8 @@ pub struct Clients {
     trim_units: Vec<(Index, Revision)>,
     /// By a client's request, or by trimming.
     compacted: Revision,
+    /// A forced recovery has kept the history, and used indexes again.
+    has_resumed: bool,
     /// The revisions that the log has put in doubt, and the next, from which a watch would resume.
     in_doubt: Vec<std::ops::RangeInclusive<Revision>>,
     pub trimmed: Index,
@@ -128,6 +130,7 @@ impl Clients {
             committed_to: 0,
             trim_units: Vec::new(),
             compacted: Revision(0),
+            has_resumed: false,
             in_doubt: Vec::new(),
             trimmed: Index(0),
             gaps: Vec::new(),
@@ -261,6 +264,10 @@ impl Clients {
         }
     }
 
+    fn was_recovered(&self) -> bool {
+        self.era_began.0 > 0 || self.has_resumed
+    }
+
     /// For a reply that belongs to another history than the one that is judged. It counts as if it never arrived.
     pub fn ignore_reply(&mut self, id: RequestId) {
         self.pending.remove(&(self.calls[id.0 as usize].member, id));
@@ -303,9 +310,12 @@ impl Clients {
                 self.model.jump_to(first);
                 (self.compacted, self.seen_compacted, self.era_began) = (first, first, first);
             }
-            &Action::InDoubtAfter(after) => {
-                self.tally.add("gaps with revisions in doubt", 1);
-                self.in_doubt.push(Revision(after.0 + 1)..=Revision(effects.revision().0 + 1));
+            &Action::Resumed(after, _) => {
+                self.has_resumed = true;
+                if after < effects.revision() {
+                    self.tally.add("gaps with revisions in doubt", 1);
+                    self.in_doubt.push(Revision(after.0 + 1)..=Revision(effects.revision().0 + 1));
+                }
             }
             &Action::GapAfter(after) => {
                 let (end, last) = (effects.revision(), self.model.latest().revision);

@@ -109,7 +109,7 @@ impl Clients {
                     after.is_some_and(|after| !self.is_genuine(after) && after.index > self.trimmed);
                 expect(!is_contradicted, "its receipt is contradicted")?;
                 let is_given_up = |after| self.receipts.contains(&after) && !self.is_genuine(after);
-                expect(self.era_began.0 == 0 || !after.is_some_and(is_given_up), "its receipt was given up")?;
+                expect(!self.was_recovered() || !after.is_some_and(is_given_up), "its receipt was given up")?;
                 expect(
                     matches!(call.effect, Some(Effect::Appended(true_one)) if receipt.is_of(true_one)),
                     "it is not committed there",
@@ -228,10 +228,10 @@ impl Clients {
                 Request::Append { after: Some(after), .. } | Request::ReadLog { after: Some(after), .. },
             ) => !self.is_genuine(*after),
             (Error::MayBeGivenUp, Request::Append { after: Some(after), .. }) => {
-                after.index <= self.trimmed && self.era_began.0 > 0
+                after.index <= self.trimmed && self.was_recovered()
             }
             (Error::IndexAlone, Request::ReadLog { from, after: None, .. }) => {
-                from.0 > 0 && self.era_began.0 > 0
+                from.0 > 0 && self.was_recovered()
             }
             (Error::Kv(_) | Error::Trimmed { .. } | Error::Contradicted | Error::IndexAlone, _) => false,
             (Error::MayBeGivenUp, _) => false,

@@ -415,8 +415,9 @@ impl Calls {
             && let Some(call) = self.calls.get_mut(&number)
             && let Some(append) = call.take_append()
         {
-            let is_kept = cx.replica.era() == Era::default()
-                || matches!(*call.request, Request::Check(receipt) if receipt.has_outlasted(cx.replica.eras()));
+            let eras = cx.replica.eras(cx.applier.state().map(|state| &state.store));
+            let is_kept = cx.replica.era() == Era::default() && eras.is_empty()
+                || matches!(*call.request, Request::Check(receipt) if receipt.has_outlasted(&eras));
             result = match verdict {
                 Verdict::Contradicted => Err(Error::Contradicted),
                 Verdict::Trimmed if !is_kept => Err(Error::MayBeGivenUp),

@@ -394,7 +394,7 @@ impl Calls {
                 self.finish(number, Ok(WireReply::RedoPage(Box::new(end))), cx);
             }
             Request::ReadLog { from, after: None, .. }
-                if from > cx.replica.trim().index && state.store.era() > 0 =>
+                if from > cx.replica.trim().index && may_have_been_used_before(from, &state.store) =>
             {
                 self.finish(number, Err(Error::IndexAlone), cx);
             }
@@ -650,4 +650,9 @@ impl Calls {
             self.try_again(number, cx);
         }
     }
+}
+
+/// Whether a reader that resumes `from` this index may have read entries that a forced recovery has given up.
+fn may_have_been_used_before(from: Index, store: &caulk_kv::Store) -> bool {
+    store.era() > 0 || store.resumptions().iter().any(|it| from.0 > it.kept_to + 1)
 }

@@ -66,7 +66,7 @@ impl History {
             gaps: adjoining.map(|gaps| (gaps[0].after, gaps[gaps.len() - 1].last)).collect(),
             trimmed_gaps: trimmed.iter().map(|gap| (gap.after, gap.last)).collect(),
             trim_may_be_lost: cx.replica.era() != Era::default(),
-            eras: cx.replica.eras().to_vec(),
+            eras: cx.replica.eras(Some(&state.store)),
             unbroken_from: cx.replica.unbroken_from(),
             end: state.at,
             revision: state.store.revision(),

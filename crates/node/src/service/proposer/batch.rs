@@ -172,7 +172,7 @@ impl Proposer {
         for (id, mut result, wrote) in results {
             if let Ok(WireReply::Appended(receipt)) = &mut result {
                 let entry = hashes.find(|entry| entry.index == receipt.index).expect("it was pushed");
-                *receipt = crate::Receipt::of(entry, cx.replica.eras());
+                *receipt = crate::Receipt::of(entry, &cx.replica.eras(self.speculative.as_ref()));
             }
             if let Err(Error::Unguarded(absent)) = &mut result {
                 let Err(names) = cx.replica.guard_every_member(self.leads_since) else {
