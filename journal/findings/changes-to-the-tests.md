@@ -1214,7 +1214,7 @@ for some sign of loss, since the default's report would satisfy them even if the
 |---|---|
 | 87 scripts | `resume` is added to the line that founds the cluster. No expected output has changed |
 | The lab's tests in which every voter loses power, and 20 programs in `bug-tests/fixed` | The voters run with `resume`. No assertion has changed |
-| `caulk-lab chaos`, the audit, the seeds that look for planted bugs, and the fixed seeds of `usual`, `harsh`, `blackout`, `ragged` and `aftermath` | They run with `resume`, and their ceilings are unchanged. `rack`, `drill` and `unruly` run with the default |
+| `caulk-lab chaos`, the audit, the simulator's study of stamps, the seeds that look for planted bugs, and the fixed seeds of `usual`, `harsh`, `blackout`, `ragged` and `aftermath` | They run with `resume`, and their ceilings are unchanged. `rack`, `drill` and `unruly` run with the default |
 | The scripts of K1, K13 and K853 | They now expect the report, and are in `scripts/proof` |
 | The oracle | Under the default it excuses a refusal after a blackout, and no silent loss but for an old image, a false declaration or a lone voter. An entry that had a copy at such a report is owed from then on, so a later report that names it is no needless refusal |
 

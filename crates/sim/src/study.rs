@@ -282,6 +282,8 @@ const ONE_DISK: &str = "NEEDLESS report, since one disk shows the end";
 
 fn ending(class: Class, seed: u64) -> String {
     let mut setup = Setup::plain(class.voters);
+    // It is a study of the signs of a loss, which the default does not wait for.
+    setup.config.after_blackout = caulk_node::AfterBlackout::Resume;
     (setup.config.segment_bytes, setup.config.io_unit_bytes) = (256 << 10, 128 << 10);
     if class.has_keepers || class.declared > 0 {
         setup.racks = "aabbc".into();

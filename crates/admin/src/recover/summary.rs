@@ -85,15 +85,15 @@ impl Summary {
             names
         };
         let members = recovery.forced_recovery.configuration.members().iter().map(|info| info.name.clone());
-        let last = recovery.discarded_to.filter(|&last| last > end.index);
         let keeps_history = plan.resume().is_some();
+        let last = recovery.discarded_to.filter(|&last| last > end.index && !keeps_history);
         Summary {
             cluster_id: format!("{:x}", plan.cluster().public()),
             kept: end.index.0,
             branch: name_of(end),
             given_up: last.map(|last| Entries { first: end.index.0 + 1, last: last.0 }),
             supplanted: recovery.supplanted.map(entries),
-            has_other_branches: recovery.branches.len() > 1,
+            has_other_branches: recovery.branches.len() > 1 && !keeps_history,
             has_replaced_entries: recovery.discarded_to != last,
             unreadable: recovery.unreadable().into_iter().map(entries).collect(),
             may_keep_more: !recovery.partial_checkpoints.is_empty(),

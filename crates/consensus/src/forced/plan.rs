@@ -10,7 +10,7 @@ use super::branches::{Branch, TERM_JUMP, Tree};
 use super::roll_call::call_roll;
 use super::{KeeperHeard, MemberReport, Resumption};
 use crate::answer::{Answer, lacking_everywhere};
-use crate::health::answers::{Answers, distrust_images, who};
+use crate::health::answers::{Answers, best_chain, distrust_images, highest_trim, who};
 use crate::health::drops::{caught_dropping, has_dropped_its_end};
 use crate::revision::first_of_era;
 use crate::{
@@ -277,13 +277,15 @@ pub fn plan_recovery(
     RecoveryPlan { resumption: resumption(&plan, present), ..plan }
 }
 
-/// Only an era can give up an entry, move a node, or keep one that returns with a commit from halting the cluster.
+/// Only an era can give up what may be a commit, move a node, or keep one that returns with a commit from halting the cluster.
 fn resumption(plan: &RecoveryPlan, present: &[(Introduction, Option<MemberReport>)]) -> Option<Resumption> {
     let reports = present.iter().flat_map(|(_, report)| report);
     let is_heard = |keeper| heard_of(keeper, reports.clone()) == Some(KeeperHeard::Whole);
     let lists = [&plan.absent, &plan.absent_learners, &plan.moved, &plan.moved_keepers];
-    let needs_no_era = plan.discarded_to.is_none()
-        && plan.branches.len() <= 1
+    // Whatever else the disks have is then a deposed leader's, which the surveys have ruled out and will cut.
+    let answers = answers_of(present);
+    let needs_no_era = best_chain(highest_trim(&answers), &answers).end() == plan.forced_recovery.chain.end()
+        && plan.supplanted.is_none()
         && lists.iter().all(|names| names.is_empty())
         && plan.forced_recovery.configuration.keeper_set().iter().all(is_heard);
     Resumption::instead_of(&plan.forced_recovery, plan.known_commit, present).filter(|_| needs_no_era)
