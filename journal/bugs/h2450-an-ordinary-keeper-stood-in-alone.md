@@ -10,4 +10,7 @@
 
 **Cost.** Writes take 2 s while two voters and the only power-safe keeper are down.
 
+**What is left.** This spares the person only under `--after-blackout resume`. The backstop has been given up by then, so the default has no proof, and says that no loss is known.
+The keeper could stay on duty for as long as every commit ages anyway. That was not tried: the blackout would then wait for a keeper that may be dead for good.
+
 **Test.** The script `h2450_an_ordinary_keeper_does_not_stand_in_without_the_safe_one`.

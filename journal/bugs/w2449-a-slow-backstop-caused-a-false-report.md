@@ -4,6 +4,8 @@
 
 **How it showed.** Only the backstops had the last writes, and their disks were slow. The voters said that no intact copy was left, and `caulk recover` then gave three writes up.
 
+Seed 88100149 of `ragged` with power-safe keepers met the same at 5d6fa5e9. A doubt stood, the keeper that had the last entries was rebooted, and the voters then reported those entries too.
+
 **Cause.** A survey reported a known commit as gone without waiting for any keeper.
 
 **Fix.** It reports no loss while a keeper on duty is silent, as for a silent voter. The voters say that they wait for it.
@@ -12,4 +14,4 @@
 
 **What is left.** An ordinary keeper that stood in, and is as slow, can still cause such a report.
 
-**Test.** The script `w2449_no_loss_is_reported_while_one_has_yet_to_answer`.
+**Test.** The two scripts `w2449_*`.
