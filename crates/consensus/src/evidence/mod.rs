@@ -37,7 +37,7 @@ pub(crate) struct Evidence {
     left_first: bool,
     /// See [`Found::is_torn`].
     is_torn: bool,
-    /// See [`crate::testimony::Stance::is_unused`].
+    /// See `Stance::is_unused`.
     is_unused: bool,
     /// Of the entries that the boot read, and of all that have been written since.
     pub stamps: SeenStamps,
