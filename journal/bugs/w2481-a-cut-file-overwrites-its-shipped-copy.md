@@ -10,6 +10,6 @@
 A lookout reads the newest backup and the changes since, at the start and whenever a file has done anything but grow. If they are damaged, the backup no longer counts, so its metric is 0 and the next is due at once. See [the decision](../keeping-what-was-shipped.md).
 
 **Cost.** Each file is read once more before it is shipped, and each newest backup at a start of the service. Release 0.4 does not read the files whose shipped names have a length, and may refuse such a copy.
-Without `ship`, a bit that flips silently is found only at the next start or rotation.
+A bit that flips silently in a file that has been read is found only at the next start or rotation.
 
 **Test.** `neither_a_new_backup_machine_nor_a_damaged_file_costs_the_copy_a_write` and `a_restore_that_succeeds_has_every_write_that_was_reported_as_shipped`.

@@ -134,7 +134,9 @@ impl RestoreArgs {
                 Founding::Founded(id) => u64::from_str_radix(id, 16).ok(),
                 _ => None,
             });
-            let (from_etcd, wish) = (self.from_etcd.clone(), Wish { at, recorded, serial: self.serial });
+            let restored = recorded.and_then(|_| Some(old.clusters[name].restored.as_ref()?.serial));
+            let (from_etcd, wish) =
+                (self.from_etcd.clone(), Wish { at, recorded, restored, serial: self.serial });
             let holds = holds.clone();
             let choice = tokio::task::spawn_blocking(move || match from_etcd {
                 Some(dir) => convert(&backups, &cluster, &dir, recorded.is_some(), stages),

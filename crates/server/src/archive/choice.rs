@@ -19,8 +19,9 @@ impl Archive {
         let cluster = self.runs.last().map(|run| run.cluster);
         let (own, others): (Vec<_>, Vec<_>) = self.ends().partition(|(run, ..)| Some(run.cluster) == cluster);
         let furthest = own.into_iter().max_by_key(|&(run, _, end)| {
-            // Indexes are used again after such a gap.
-            let history = (run.gap == Some(Gap::Contradicted)).then_some(run.id);
+            // Indexes are used again after such a gap, in that run and all later ones.
+            let cuts = self.runs.iter().filter(|it| it.gap == Some(Gap::Contradicted) && it.id <= run.id);
+            let history = cuts.map(|it| it.id).max();
             (end.revision, history, end.entry.index, end.read_at)
         });
         let way = self.newest_of(furthest, &Vec::from_iter(&self.backups))?;

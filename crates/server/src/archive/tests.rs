@@ -607,3 +607,19 @@ fn no_flipped_bit_makes_another_version_of_a_file() {
         }
     }
 }
+
+#[test]
+fn at_one_revision_the_changes_after_a_recovery_do_not_pass_for_later_than_those_after_them() {
+    let mut followed = Followed::new();
+    followed.go_back_to(followed.store.clone(), followed.place);
+    followed.begin_file(Some(Gap::Contradicted));
+    followed.take();
+    // Users and leases take entries, but no revision.
+    followed.place.entry.index.0 += 1;
+    followed.wait(5);
+    followed.begin_file(Some(Gap::Trimmed));
+    followed.take();
+    followed.place.entry.index.0 += 1;
+    followed.save(Vec::new());
+    assert_eq!(followed.archive().latest().unwrap().order(), followed.place.order());
+}

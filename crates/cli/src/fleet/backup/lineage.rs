@@ -4,6 +4,7 @@
 //! given up when the old site returned. Two clusters then each have what the other lacks, and only a person can choose.
 
 use super::folders::folders_of;
+use super::whereabouts;
 use anyhow::{Context, Result, bail, ensure};
 use caulk_fleet::Backups;
 use caulk_node::Version;
@@ -20,6 +21,8 @@ pub struct Wish {
     pub at: Moment,
     /// The id that the lock has for the cluster.
     pub recorded: Option<u64>,
+    /// The serial of the restore that began that cluster.
+    pub restored: Option<u64>,
     /// The serial of the folder that a person has chosen.
     pub serial: Option<u64>,
 }
@@ -52,6 +55,7 @@ pub fn choose(backups: &Backups, name: &str, wish: Wish) -> Result<Chosen> {
     let (chosen, state) = match wish.at {
         Moment::Revision(_) => only_one_with(wish.at, &all)?,
         _ => {
+            last.check_none_is_missing(backups, name, wish)?;
             earlier.iter().try_for_each(|it| last.check_has_replaced(it, wish.recorded))?;
             (last, last.load(wish.at)?)
         }
@@ -101,6 +105,28 @@ impl Generation {
 
     fn ended(&self) -> Option<SystemTime> {
         Some(self.archive.period()?.1)
+    }
+
+    /// The lock, or the record of the members, may know of a later cluster than the folders show.
+    fn check_none_is_missing(&self, backups: &Backups, name: &str, wish: Wish) -> Result<()> {
+        let is_in_time = |&serial: &u64| match wish.at {
+            Moment::Time(time) => {
+                Duration::from_secs(serial) <= time.duration_since(UNIX_EPOCH).unwrap_or_default()
+            }
+            _ => true,
+        };
+        let known = whereabouts::serials(backups, name)?.into_iter().chain(wish.restored).filter(is_in_time);
+        match known.max().filter(|&it| it > self.serial && wish.serial.is_none()) {
+            Some(later) => bail!(
+                "by the lock or by {}, a later cluster has run, but {}/{name}@{later} is missing or empty. Copy that back. Only \
+                 if it is lost, or no longer wanted, add --serial {} for {}",
+                whereabouts::FOLDER,
+                backups.to,
+                self.serial,
+                self.dir.display()
+            ),
+            None => Ok(()),
+        }
     }
 
     fn check_has_replaced(&self, earlier: &Generation, recorded: Option<u64>) -> Result<()> {

@@ -4,7 +4,7 @@
 
 use super::lineage::{Wish, choose};
 use super::shipping::Shipper;
-use crate::backup::lookout::{inspect, newest};
+use crate::backup::lookout::{inspect, newest, reread};
 use anyhow::{Context, Result, ensure};
 use caulk_fleet::Backups;
 use caulk_node::kv::{Command, ExecContext, Keys, Op, Put, Range, Revision, Store};
@@ -234,7 +234,7 @@ impl World {
     fn restore(&self, recorded: Option<u64>, serial: Option<u64>) -> Result<Store> {
         let to = self.path("vault").display().to_string();
         let backups = Backups { to, every_s: 1, keep_s: 1, changes_s: Some(1), ship: None };
-        Ok(choose(&backups, NAME, Wish { at: Moment::Latest, recorded, serial })?.state.0)
+        Ok(choose(&backups, NAME, Wish { at: Moment::Latest, recorded, restored: None, serial })?.state.0)
     }
 
     fn replace_cluster(&mut self) -> Result<()> {
@@ -315,6 +315,28 @@ async fn a_restore_that_succeeds_has_every_write_that_was_reported_as_shipped() 
             world.step(rng).await.with_context(|| format!("seed {seed}, step {step}"))?;
         }
         world.settle().await.with_context(|| format!("seed {seed}, at the end"))?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_flipped_bit_in_the_file_that_is_being_written_calls_for_a_backup() -> Result<()> {
+    for is_in_the_head in [false, true] {
+        let mut world = World::new(false)?;
+        world.follow()?;
+        world.back_up()?;
+        world.clusters[0].write(world.now)?;
+        world.follow()?;
+        let dir = world.folder()?;
+        let open = Archive::open(&dir)?.runs[0].last_file().path.clone();
+        reread(&dir, "", vec![open.clone()]).await;
+        ensure!(newest(&dir).is_some());
+        let mut bytes = fs::read(&open)?;
+        let at = if is_in_the_head { 40 } else { bytes.len() - 1 };
+        bytes[at] ^= 1;
+        fs::write(&open, bytes)?;
+        reread(&dir, "", vec![open]).await;
+        ensure!(newest(&dir).is_none());
     }
     Ok(())
 }

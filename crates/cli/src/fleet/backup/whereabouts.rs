@@ -16,7 +16,7 @@ use std::path::{Path, PathBuf};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// In `backups.to`. No cluster can have that name.
-const FOLDER: &str = "_members";
+pub const FOLDER: &str = "_members";
 
 #[derive(PartialEq, Serialize, Deserialize)]
 pub struct Whereabouts {
@@ -63,6 +63,14 @@ pub fn all_of(backups: &Backups, cluster: &str, since: u64) -> Result<Vec<Wherea
     let folders = names.iter().filter(|name| serial_of(name, cluster) >= Some(since));
     let files = folders.filter_map(|name| last_file(&Path::new(&backups.to).join(name)).transpose());
     files.map(|file| read(&file?.1)).collect()
+}
+
+/// Of each restore that has begun a cluster with this name.
+pub fn serials(backups: &Backups, cluster: &str) -> Result<Vec<u64>> {
+    Ok(list(&Path::new(&backups.to).join(FOLDER))?
+        .iter()
+        .filter_map(|name| serial_of(name, cluster))
+        .collect())
 }
 
 /// The path of the last one for the backups in `dir`, and its name below `backups.to`. It has been verified.

@@ -239,6 +239,14 @@ fn a_lock_from_before_a_restore_neither_hides_the_restored_cluster_nor_gives_its
     trial.order("power-off m[1-6]")?;
     trial.says(3, again, "the lock is old, or that restore was given up")?;
     let serial = &trial.lock()?["clusters"]["b"]["restored"]["serial"];
+    // A copy that lacks the restored cluster's folder does not pass for all that there is, by either record.
+    let (folder, members) = (trial.path(format!("backups/b@{serial}")), trial.path("backups/_members"));
+    fs::rename(&folder, trial.path("folder"))?;
+    trial.says(3, again, "is missing or empty")?;
+    fs::rename(&members, trial.path("members"))?;
+    trial.says(3, "fleet restore --accept-loss", "is missing or empty")?;
+    fs::rename(trial.path("folder"), folder)?;
+    fs::rename(trial.path("members"), members)?;
     trial.says(0, &format!("{again} --serial {serial}"), "backups/b@")?;
     let endpoints = trial.caulk(0, "fleet render prometheus --lock old.lock")?;
     for (_, url) in &trial.members()?["b"] {
