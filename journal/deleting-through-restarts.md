@@ -43,7 +43,17 @@ With writes of R bytes a second, the log grows by up to 2R, and checkpoints come
 | Short of room | 2R for 4.6 s | 2R for 2.5 s | 14 s of writes |
 
 Members used 18 to 23 s in the test that found [H2562](bugs/h2562-steady-writes-fill-the-stated-disk.md). Two waits of W are the least, so no schedule fits every load into the 8 s that the manual stated. It now states
-30 s, so that a disk of that size is not even short of room.
+30 s, which covers the first row. On such a disk of 604 MB the same test used at most 364.
+
+A node counts as short of room well before its disk is full, so one of the stated size may be. It then often has no resting copy of the metadata. A tester measured how often three or more of five members had none,
+with 20 MB retained and 2 MB of writes a second:
+
+| Disk | 0.4 | Now |
+|---|---|---|
+| 70 MB, as 0.4 stated | Never | 15 to 37% of the time |
+| 130 MB, as is now stated | Not run | Never in one run, and 15% in another |
+
+With all four copies torn on all five members, that cluster resumed in 4 s with every key. That was before a blackout needed proof.
 
 ## What failed
 

@@ -12,6 +12,7 @@ clients write, since a change carries a copy of an old version. And the checkpoi
 design](../deleting-through-restarts.md#the-stated-size) has the sum. So the manual states 30 s of writes, `Config::disk_bytes_for_writes` has the same term, and a member warns if its disk is too small for the
 rate that it sees. The simulator checks the sum in every seed.
 
-**Cost.** The reference cluster needs 4.8 GB instead of 4.7. While a disk is short of room, each trim writes all four copies of the metadata within W.
+**Cost.** The reference cluster needs 4.8 GB instead of 4.7. While a disk is short of room, each trim writes all four copies of the metadata within W, so that a disk which drops syncs could tear them all. With a short log on
+disks of the old size, three members were in that state for 15 to 37% of the time, and on the new size for up to 15%.
 
 **Test.** `trimming/h2562_a_tight_disk_deletes_sooner`.

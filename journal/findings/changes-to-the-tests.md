@@ -1157,7 +1157,8 @@ Two such clusters on one machine went on before this change, and report the loss
 ## A copy of the metadata from before a jump
 
 `regressions/old_metadata_hides_no_write_after_a_jump` leaves a node with only the copy that rested through its jump, a little over W later. Since [H2560](../bugs/h2560-no-log-is-deleted-while-terms-change.md)'s fix, that copy has
-been rewritten by then, and the old log deleted. The script now puts the old copy back, and keeps the old segment by a rename that fails. Its expected output is unchanged.
+been rewritten by then, and the old log deleted. The script now puts the old copy back, and keeps the old segment by a rename that fails. Its expected output is unchanged, and it still fails with the
+edit of the planted bug `a-lone-copy-hides-a-jump`. A second reader found it as strict on that condition. It no longer shows that this state arises by itself.
 
 ## A status in the middle of a repair
 
