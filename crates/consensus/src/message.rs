@@ -364,6 +364,8 @@ pub enum Note {
     KeepsAfterWhat,
     /// In reply: the log is committed up to this offset, and the keeper has none of that.
     KeepsAfter(Offset),
+    /// R14, since version 5: the leader gives up its place because its link is slow. Whoever wins the election is its successor.
+    MakesWay,
 }
 
 /// Which entries a node wants read.
@@ -553,7 +555,11 @@ impl Message {
 
     /// R14: whether it should also go the way of those, since what is queued ahead of it may be the very reason for it.
     pub fn must_overtake(&self) -> bool {
-        matches!(self.body, Body::Request { request: Request::TimeoutNow { is_slow: true, .. }, .. })
+        matches!(
+            self.body,
+            Body::Request { request: Request::TimeoutNow { is_slow: true, .. }, .. }
+                | Body::Note(Note::MakesWay)
+        )
     }
 
     /// Whether it is among the few that a node needs in order to ask a peer for help. None of them has a secret.

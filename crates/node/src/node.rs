@@ -392,7 +392,15 @@ impl Node {
                 let (revision, auth_enabled) = (service.revision().0, service.is_auth_enabled());
                 let (has_caught_up, ageing) = (service.has_caught_up(replica), service.ageing());
                 let state_bytes = service.state_bytes();
-                Headline { revision, state_bytes, has_caught_up, auth_enabled, ageing, ..replica.headline() }
+                Headline {
+                    revision,
+                    state_bytes,
+                    has_caught_up,
+                    auth_enabled,
+                    ageing,
+                    is_delay_due_to_load: service.is_delay_due_to_load(),
+                    ..replica.headline()
+                }
             }
             Kind::Keeper(keeper) => keeper.headline(),
         }

@@ -38,6 +38,8 @@ pub struct Headline {
     pub is_guarded: bool,
     /// While commits are slow, how much that may add to a call. Otherwise zero.
     pub ageing: std::time::Duration,
+    /// Any such delay comes of the load, and not of a lack of voters.
+    pub is_delay_due_to_load: bool,
 }
 
 /// A missing field reads as its default, so that one version's tools can read another version's nodes.

@@ -296,6 +296,11 @@ impl Replica {
         warns
     }
 
+    /// See [`Consensus::commits_may_age`].
+    pub fn commits_may_age(&self) -> bool {
+        self.consensus().is_none_or(Consensus::commits_may_age)
+    }
+
     /// How long a sync takes just now.
     pub fn sync_time(&self) -> std::time::Duration {
         self.consensus().map(Consensus::sync_time).unwrap_or_default()

@@ -13,8 +13,11 @@ pub(super) struct CommitLag {
     /// An entry that is not committed yet, and since when it has been waited for.
     awaited: Option<(Index, Time)>,
     slow_until: Time,
+    ages_until: Time,
     /// What slow commits may add to a call just now.
     pub allowance: Duration,
+    /// They are slow although enough voters answer, so a shorter line of calls would help.
+    pub is_due_to_load: bool,
 }
 
 impl CommitLag {
@@ -26,7 +29,11 @@ impl CommitLag {
         self.awaited = self.awaited.or((newest > commit).then_some((newest, now)));
         if self.awaited.is_some_and(|(_, since)| now >= since + config.fsync_window / 2) {
             self.slow_until = now + config.longest_ageing();
+            if replica.commits_may_age() {
+                self.ages_until = now + config.fsync_window;
+            }
         }
+        self.is_due_to_load = self.ages_until <= now;
         self.allowance = if now < self.slow_until { config.longest_ageing() } else { Duration::ZERO };
     }
 }

@@ -366,6 +366,10 @@ impl Service {
         self.commit_lag.allowance
     }
 
+    pub fn is_delay_due_to_load(&self) -> bool {
+        self.commit_lag.is_due_to_load
+    }
+
     pub fn state_bytes(&self) -> u64 {
         self.applier.state().map_or(0, |state| state.store.memory_bytes())
     }

@@ -14,7 +14,7 @@
 use super::forecast::{Forecast, Hurried, SHORT_LINE};
 use parking_lot::Mutex;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -41,11 +41,21 @@ const _: () = assert!(2 * caulk_node::MOST_HELD_BYTES <= LEAST_ROOM_BYTES);
 #[derive(Default)]
 pub(crate) struct Ageing {
     millis: AtomicU64,
+    is_due_to_load: AtomicBool,
 }
 
 impl Ageing {
     pub fn set(&self, time: Duration) {
         self.millis.store(time.as_millis() as u64, Relaxed);
+    }
+
+    pub fn blame_load(&self, is_due_to_load: bool) {
+        self.is_due_to_load.store(is_due_to_load, Relaxed);
+    }
+
+    /// Whether calls would be slow however short the line was.
+    fn is_unavoidable(&self) -> bool {
+        !self.get().is_zero() && !self.is_due_to_load.load(Relaxed)
     }
 
     pub fn get(&self) -> Duration {
@@ -155,7 +165,7 @@ impl Drop for Admitted {
 impl Admitted {
     /// The node has answered it, whether or not its client still waits.
     pub fn note_answered(&self, call: Hurried) {
-        if self.others >= SHORT_LINE && self.room.ageing.get().is_zero() {
+        if self.others >= SHORT_LINE && !self.room.ageing.is_unavoidable() {
             let now = Instant::now();
             self.room.crowd.forecast.note(call, self.others, now - self.arrived, now);
         }

@@ -427,6 +427,7 @@ impl Handle {
     /// The node has finished a step.
     pub(crate) fn publish_step(&self, headline: Headline, now: Instant) {
         self.0.ageing.set(headline.ageing);
+        self.0.ageing.blame_load(headline.is_delay_due_to_load);
         let mut published = self.0.published.lock();
         if let Some(silence) = headline.leader_silence {
             published.led_at = now.checked_sub(silence);

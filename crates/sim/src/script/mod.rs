@@ -128,6 +128,11 @@ impl Story {
                 return Ok(format!("caught up: {:?}", nodes.filter(shows)));
             }
             "full" => return Ok(format!("full: {:?}", world.those(|status| status.disk_full))),
+            "blame-load" => {
+                let blames = |it: caulk_node::Headline| !it.ageing.is_zero() && it.is_delay_due_to_load;
+                let shows = |node| world[node].process.as_ref().is_some_and(|it| blames(it.node.headline()));
+                return Ok(format!("{:?} blame the load for slow commits", nodes.filter(shows)));
+            }
             "known-to-drop" => {
                 return Ok(format!("known to drop syncs: {:?}", world.those(|it| it.drops_syncs)));
             }

@@ -2,8 +2,8 @@
 
 use super::Leader;
 use crate::context::Context;
-use crate::message::{Fitness, Request};
-use crate::{Event, Member, Time};
+use crate::message::{Fitness, Note, Request};
+use crate::{Config, Event, Member, Time, Version};
 
 /// R14: a slow leader makes way only for a follower that is this many times quicker. On a machine that is overloaded as a
 /// whole, the followers are slow too.
@@ -24,11 +24,11 @@ impl Soundness {
         Soundness { slow_at: now, is_shown: false }
     }
 
-    pub fn review(&mut self, is_slow: bool, cx: &Context) {
+    pub fn review(&mut self, is_slow: bool, now: Time, config: &Config) {
         if is_slow {
-            self.slow_at = cx.now;
+            self.slow_at = now;
         }
-        self.is_shown |= self.slow_at + cx.config.election_timeout * SOUND_TIMEOUTS <= cx.now;
+        self.is_shown |= self.slow_at + config.election_timeout * SOUND_TIMEOUTS <= now;
     }
 
     pub fn must_stay(&self, cx: &Context) -> bool {
@@ -83,7 +83,7 @@ impl Leader {
         let own = Fitness { loaded: cx.now < self.loaded_until, ..cx.fitness.with(&cx.log) };
         self.review_placement(own, cx);
         self.review_link(cx);
-        self.own_speed.review(cx.lag.usual.at_best() >= cx.config.slow_delay(), cx);
+        self.own_speed.review(cx.lag.usual.at_best() >= cx.config.slow_delay(), cx.now, &cx.config);
         if let Some(Transfer { to, reason: Reason::SlowLink, .. }) = self.transfer {
             self.complete_transfer(to, cx);
         }
@@ -100,6 +100,11 @@ impl Leader {
             cx.out.tell(Event::LinkIsSlow { to, delay });
             cx.made_way_in = Some(self.id);
             self.begin_transfer(to, Reason::SlowLink, cx);
+            // The one that is asked to campaign may lack entries that another has, and lose.
+            if cx.version() >= Version::FIFTH {
+                cx.fellow_voters().iter().for_each(|peer| cx.note(peer, Note::MakesWay));
+            }
+            cx.note_that_a_leader_makes_way();
         } else if let Some(to) = self.better_placed(own, cx) {
             cx.out.tell(Event::LeavesRack { to });
             self.begin_transfer(to, Reason::Other, cx);

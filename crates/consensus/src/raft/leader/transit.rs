@@ -8,7 +8,7 @@ use super::throughput::horizon;
 use super::transfer::Soundness;
 use crate::context::Context;
 use crate::message::Ack;
-use crate::{Member, Members, Offset, Time};
+use crate::{Config, Member, Members, Offset, Time};
 use std::time::Duration;
 
 /// For how many election timeouts the link must have been slow before it is blamed. A follower takes some of them to report a delay of its own.
@@ -87,14 +87,15 @@ impl OwnLink {
         }
     }
 
-    fn review(&mut self, is_slow: bool, cx: &Context) {
-        let passed = cx.now.saturating_sub(std::mem::replace(&mut self.reviewed_at, cx.now));
+    fn review(&mut self, is_slow: bool, now: Time, config: &Config) {
+        let passed = now.saturating_sub(std::mem::replace(&mut self.reviewed_at, now));
         // After a standstill of this node everyone seems late.
-        let (passed, enough) = (passed.min(cx.patience() / 2), cx.config.election_timeout * SLOW_TIMEOUTS);
+        let (passed, enough) =
+            (passed.min(config.election_timeout * 3 / 2), config.election_timeout * SLOW_TIMEOUTS);
         self.slow_for =
             if is_slow { enough.min(self.slow_for + passed) } else { self.slow_for.saturating_sub(passed) };
         self.is_to_blame = self.slow_for == enough;
-        self.soundness.review(is_slow, cx);
+        self.soundness.review(is_slow, now, config);
     }
 }
 
@@ -104,7 +105,7 @@ impl Leader {
         let is_prompt = |peer| self.followers[peer].transit.present(cx.now) < cx.patience() / 2;
         let is_slow = !self.alive(cx).iter().any(is_prompt)
             && self.late_for_no_reason(cx).has_majority_of(cx.voters().all());
-        self.link.review(is_slow, cx);
+        self.link.review(is_slow, cx.now, &cx.config);
         if self.link.is_to_blame {
             cx.had_slow_link_at = Some(cx.now);
         }
@@ -145,4 +146,18 @@ impl Leader {
             delay >= cx.patience() / 2 && self.followers[peer].ack().is_some_and(is_blameless)
         })
     }
+}
+
+/// H2522.
+#[test]
+fn a_link_that_is_slow_most_of_the_time_is_blamed() {
+    let config = crate::tests::config();
+    let is_blamed_if_sound_once_in = |reviews: u32| {
+        let mut link = OwnLink::new(Time::ZERO);
+        (1..200).any(|step| {
+            link.review(step % reviews != 0, config.election_timeout / 20 * step, &config);
+            link.is_to_blame
+        })
+    };
+    assert_eq!([1, 2, 5, 20].map(is_blamed_if_sound_once_in), [false, false, true, true]);
 }
