@@ -235,6 +235,7 @@ These are diaries, not decisions.
 - [What the simulator found](findings/simulator-bugs.md), and [every long run](findings/long-runs.md)
 - [Two refusals that the oracle wrongly called needless](findings/two-harsh-seeds.md)
 - [Twelve reports of a loss that was none](findings/twelve-false-losses.md)
+- [Open faults of 0.5 that have no test](findings/open-without-a-test.md)
 - [Planted bugs that survived](findings/bugs-that-survived.md)
 - [Release 0.2 as a user gets it](findings/the-packages-of-0-2.md)
 - [A fleet loses a rack, on release 0.4](findings/a-fleet-loses-a-rack.md)
