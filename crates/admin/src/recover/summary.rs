@@ -93,7 +93,7 @@ impl Summary {
             branch: name_of(end),
             given_up: last.map(|last| Entries { first: end.index.0 + 1, last: last.0 }),
             supplanted: recovery.supplanted.map(entries),
-            has_other_branches: recovery.branches.len() > 1 && !keeps_history,
+            has_other_branches: recovery.branches.len() > 1,
             has_replaced_entries: recovery.discarded_to != last,
             unreadable: recovery.unreadable().into_iter().map(entries).collect(),
             may_keep_more: !recovery.partial_checkpoints.is_empty(),

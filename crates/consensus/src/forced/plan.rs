@@ -282,9 +282,10 @@ fn resumption(plan: &RecoveryPlan, present: &[(Introduction, Option<MemberReport
     let reports = present.iter().flat_map(|(_, report)| report);
     let is_heard = |keeper| heard_of(keeper, reports.clone()) == Some(KeeperHeard::Whole);
     let lists = [&plan.absent, &plan.absent_learners, &plan.moved, &plan.moved_keepers];
-    // Whatever else the disks have is then a deposed leader's, which the surveys have ruled out and will cut.
+    // Whatever else the disks have is then a deposed leader's, which a commit rules out. A second branch may be a commit (K6).
     let answers = answers_of(present);
     let needs_no_era = best_chain(highest_trim(&answers), &answers).end() == plan.forced_recovery.chain.end()
+        && plan.branches.len() <= 1
         && plan.supplanted.is_none()
         && lists.iter().all(|names| names.is_empty())
         && plan.forced_recovery.configuration.keeper_set().iter().all(is_heard);

@@ -351,7 +351,7 @@ impl Plan {
 
     /// Whether the disks leave several branches open, and nobody has said which to keep.
     pub fn is_undecided(&self) -> bool {
-        self.recovery.branches.len() > 1 && self.wishes.keep.is_none() && self.resume().is_none()
+        self.recovery.branches.len() > 1 && self.wishes.keep.is_none()
     }
 
     /// Whether any member knows that authentication has been on.
