@@ -53,14 +53,25 @@ Five real nodes ran on a machine with a load of 50 to 120 on 32 cores. Each row 
 | One down, one full | 300 kB/s, segments of 1 MiB | 400 of 1 kB | 98 | 5 s | 308 | 13,443 |
 | | | 125 | 104 | 5 s | 0 | 614 |
 
-Every refusal said `too many requests`.
+Every refusal said `too many requests`. At half of what the first disk can take, nothing was refused. A voter that was stopped for 400 ms in every 410 took about 2,000 writes a second, of 2,000 or 8,000, with no pause over 1 s.
+
+Five healthy nodes on tmpfs ran six times with this change and six without, by turns, for 4 s each. The machine's load varied far more than the programs did, and other changes of this release are included.
+
+| | Before | After |
+|---|---|---|
+| Peak writes a second, first three runs | 27,503, 26,024, 23,766 | 26,615, 23,863, 23,462 |
+| The same, last three | 42,763, 44,627, 40,203 | 68,230, 48,663, 44,799 |
+| Median at 8,000 a second, in ms | 9.4, 14.8, 16.0 | 9.6, 14.8, 18.1 |
+| Values of 64 kB a second | 1,344, 1,522, 1,274 | 1,525, 1,430, 1,564 |
+| Median at 8,000 a second with two down, in ms. No call failed | 2,097, 2,114, 2,097 | 2,073, 2,114, 2,114 |
 
 ## What it costs
 
 - A burst of over 256 KiB on an idle cluster takes one or two round trips more.
 - Clients that keep over 2.3 s of work waiting get `too many requests`, where they used to wait.
-- If a needed follower takes over 2 s for even the smallest write, the cluster takes only about 32 KiB for each round trip.
-- Under overload a trio's writes take about 6 s: the queue, the horizon, W, and the wait for a slow follower's next answer.
+- If a needed follower's syncs take a second or more, the cluster takes only about 32 KiB for each round trip ([H2526](bugs/h2526-long-syncs-starve-a-needed-voter.md)).
+- Under overload a trio's writes take about 6 s: the queue, the horizon, W, and the wait for a slow follower's next answer. Clients with a deadline of 5 s
+  then got 284 writes a second where 758 are taken, and saw one pause of 10 s.
 
 ## The standing
 

@@ -26,15 +26,27 @@ pub(super) struct Overload {
     /// What batches have taken since.
     taken: usize,
     bad_periods: u32,
+    /// When a batch took all that was queued, if nothing has come since.
+    emptied_at: Option<Time>,
     /// What they took in the last period, for each second.
     rate: f64,
     until: Time,
 }
 
 impl Overload {
+    /// A rate that included an idle spell would be that of the clients, and not of the log. So all is judged afresh after one.
+    fn on_write(&mut self, now: Time, config: &Config) {
+        if self.emptied_at.take().is_some_and(|at| at + period(config) / 4 <= now) {
+            *self = Overload { began: (now, 0), ..Overload::default() };
+        }
+    }
+
     /// A batch has `taken` so many bytes, and left others `queued`. Returns whether the queue is to be cut short.
     fn on_batch(&mut self, taken: usize, queued: usize, now: Time, config: &Config) -> bool {
         self.taken += taken;
+        if queued == 0 {
+            (self.bad_periods, self.emptied_at) = (0, self.emptied_at.or(Some(now)));
+        }
         let (length, before) = (now.saturating_sub(self.began.0), self.began.1);
         if length < period(config) {
             return false;
@@ -75,6 +87,7 @@ fn period(config: &Config) -> Duration {
 impl Proposer {
     /// Whether a write of this `kind` is to be refused now. Each kind answers only for its own queue.
     pub(super) fn is_excess(&mut self, kind: Kind, cx: &Context) -> bool {
+        self.overload.on_write(cx.now, cx.config);
         let ahead = if kind == Kind::Large { self.lanes.large_bytes() } else { self.ordinary_bytes() };
         self.overload.refuses(ahead, cx.now, cx.config)
     }
@@ -108,5 +121,34 @@ impl Proposer {
     fn ordinary_bytes(&self) -> usize {
         let in_background = self.queue.in_background.map_or(0, |(_, weight)| weight);
         self.queue.log_bytes().saturating_sub(in_background.max(self.lanes.turn_bytes()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    /// H2527. Each burst needs two batches, and the last period has long ended when it comes.
+    #[test]
+    fn bursts_on_an_idle_cluster_are_no_overload() {
+        let (config, mut overload) = (Config::new("n1".into(), "n1".into(), Vec::new()), Overload::default());
+        for now in (1..10).map(|burst| 6000 * MS * burst) {
+            overload.on_write(now, &config);
+            assert!(!overload.refuses(800_000, now, &config));
+            assert!(!overload.on_batch(250_000, 550_000, now + MS, &config));
+            assert!(!overload.on_batch(550_000, 0, now + 50 * MS, &config));
+        }
+    }
+
+    #[test]
+    fn an_idle_spell_ends_an_overload() {
+        let (config, mut overload) = (Config::new("n1".into(), "n1".into(), Vec::new()), Overload::default());
+        let verdicts = [1, 2].map(|second| overload.on_batch(1000, 9000, 1000 * MS * second, &config));
+        assert_eq!((verdicts, overload.refuses(9000, 2000 * MS, &config)), ([false, true], true));
+        overload.on_batch(500, 0, 2100 * MS, &config);
+        overload.on_write(2500 * MS, &config);
+        assert!(!overload.refuses(9000, 2500 * MS, &config));
     }
 }
