@@ -1174,7 +1174,8 @@ The audit now sends that field. It also counts a call that was refused with `too
 
 - Two tests of `fleet restore` expected it to choose between two clusters of one name by itself, which is [W2482](../bugs/w2482-a-restore-prefers-an-abandoned-restore.md).
   They are `a_lost_site_comes_back_from_what_was_shipped_and_its_return_harms_nothing` and `a_lock_from_before_a_restore_neither_hides_the_restored_cluster_nor_gives_its_ports_away`.
-  Each now demands the refusal, and then the same result as before with `--serial`.
+  Each now demands the refusal, and then the same result as before with `--serial`. **Tightened:** the second reader saw that no test was left in which
+  a second restore must succeed without that flag. The latter test now demands it with the newest lock, and the seeded test of shipping with and without a lock.
 - The tests that found a fleet with `backups` make that folder first, as an operator now must. No assertion changed.
 - The random test of damaged folders also restarts its follower at random, so that it meets both kinds of numbers. Its stories and checks are the same.
 

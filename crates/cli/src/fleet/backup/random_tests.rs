@@ -46,6 +46,8 @@ struct World {
     /// The one that runs, and that the lock names.
     live: usize,
     restored_at: SystemTime,
+    /// A restore has been given up.
+    has_gone_back: bool,
     machines: usize,
     machine: usize,
     follower: Option<(Writer, Place)>,
@@ -101,6 +103,7 @@ impl World {
             clusters,
             live: 0,
             restored_at: now,
+            has_gone_back: false,
             machines: 1,
             machine: 0,
             follower: None,
@@ -258,7 +261,13 @@ impl World {
         }
         if live.shipped_until.is_some() {
             match self.restore(Some(live.id), Some(live.serial)) {
-                Ok(store) => live.check_has_all(&store, UNIX_EPOCH).context("from its own folder")?,
+                Ok(store) => {
+                    live.check_has_all(&store, UNIX_EPOCH).context("from its own folder")?;
+                    for recorded in [Some(live.id), None].into_iter().filter(|_| !self.has_gone_back) {
+                        self.restore(recorded, None)
+                            .context("it needs a serial, though nothing is in doubt")?;
+                    }
+                }
                 // Between a copy's very first changes and their extent.
                 Err(error) => ensure!(format!("{error:#}").contains("archive.extent is missing"), error),
             }
@@ -283,7 +292,10 @@ impl World {
             34..36 => self.add_machine(rng)?,
             36..38 => (self.machine, self.follower) = (rng.usize(..self.machines), None),
             38 => self.replace_cluster()?,
-            _ => (self.live, self.follower) = (rng.usize(..self.clusters.len()), None),
+            _ => {
+                (self.live, self.follower) = (rng.usize(..self.clusters.len()), None);
+                self.has_gone_back |= self.live + 1 < self.clusters.len();
+            }
         }
         self.check()
     }

@@ -237,6 +237,8 @@ fn a_lock_from_before_a_restore_neither_hides_the_restored_cluster_nor_gives_its
     trial.comes_to_say(0, "fleet backup --once", "Backed up 1")?;
     trial.says(3, again, "b: members answer")?;
     trial.order("power-off m[1-6]")?;
+    fs::copy(trial.path("fleet.lock"), trial.path("newest.lock"))?;
+    trial.says(0, "fleet restore --accept-loss --lock newest.lock", "backups/b@")?;
     trial.says(3, again, "the lock is old, or that restore was given up")?;
     let serial = &trial.lock()?["clusters"]["b"]["restored"]["serial"];
     // A copy that lacks the restored cluster's folder does not pass for all that there is, by either record.
