@@ -65,6 +65,10 @@ pub fn suffer_outages_half_way(step: Step) -> Result<()> {
         drill.lose_power(&[2, 3, 4], Some(4))?;
         drill.roll(step.new, &[2])?;
         drill.lose_power(&[0, 1, 2], Some(0))?;
+        // From that version on, the default is to report a blackout.
+        if step.from >= caulk_node::Version::FIFTH {
+            drill.cluster.resume_after_blackouts();
+        }
         drill.lose_power(&drill.cluster.all(), None)
     };
     under_load(step, Options::default(), story, |drill, _| drill.cluster.stop_and_inspect())
