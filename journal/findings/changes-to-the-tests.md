@@ -1220,4 +1220,9 @@ for some sign of loss, since the default's report would satisfy them even if the
 | The scripts of K1, K13 and K853 | They now expect the report, and are in `scripts/proof` |
 | The oracle | Under the default it excuses a refusal after a blackout, and no silent loss but for an old image, a false declaration or a lone voter. An entry that had a copy at such a report is owed from then on, so a later report that names it is no needless refusal |
 
-The default has its own scripts, 450 fixed seeds, and `faults/proof.rs` on real processes.
+The default has its own scripts, 450 fixed seeds, and `faults/proof.rs` on real processes. These checks of it are looser or thin:
+
+- The oracle lets a watch be told "compacted" from any revision that the product put in doubt. Only scripts bound that.
+- It excuses a report whenever too few voters have proof, even after clean stops or beside a whole backstop, and the seeds under the default have no ceilings. Only scripts show that no person is needed.
+- An image, a false declaration or a lone voter at any time in a run turns the new check off. The old checks remain.
+- `fresh_seeds_keep_the_promises` runs under `resume` only, no seed runs at version 4, and the audit has no scenario for the default.
