@@ -151,3 +151,8 @@ Each came once in about 5,000 seeds while 0.5 was being written, as `serves, and
   synced that repair. By reading, a vote still waits for the write. The lead is to sync a change of standing at the end of the step too.
 - **After a forced recovery, a proven node skipped an entry beyond its log's end,** and served once a checkpoint stood for it. The oracle objected, probably because an unacknowledged copy of that
   entry had been ruined on its disk. We did not confirm that.
+
+## A recovering learner outgrew the stated disk
+
+While 0.5 was being written, `--climate rack --first-seed 69000126 --seeds 1` ended with "n6's files take up 1090048 bytes, where 478198 are stated". That node was a learner that was still recovering.
+The seed has no blackout. Nobody has traced it, so the fault may be the product's or the stated size's. It has no script, and seeds are drawn anew as the code changes.
