@@ -32,4 +32,4 @@ until it has a target, and taking one needs a segment at the target's end. If it
 **Fix.** A target still gets a segment for its end, since that segment's fill is what proves where the log ends. But an exhausted node first takes what it can do without out of its metadata. If the segment then
 finds no room, the node opens its disk again, and its next try deletes that log first. A jump does the same. [H2561](h2561-short-runs-fill-an-ample-disk.md)'s fix keeps most nodes from getting here.
 
-**Tests.** `trimming/h1161_restarts_use_up_the_room_for_a_target`, and the tests in `crates/sim/src/script/churn.rs`, which try twelve ways to fill each of four disks.
+**Tests.** `trimming/h1161_restarts_use_up_the_room_for_a_target`, and the tests in `crates/sim/src/script/churn.rs`, which try thirteen ways to fill each of four disks.

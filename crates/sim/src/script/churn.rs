@@ -139,3 +139,10 @@ fn a_member_that_is_full_of_targets_gets_out_by_itself() {
     let short_run = "fill puts=10; restart n3; until n3 says=\"recovers to entry\"; power-loss n3; ";
     gets_out_by_itself(&format!("power-loss n3; {}restart n3", short_run.repeat(40)));
 }
+
+#[test]
+fn a_member_that_is_full_after_short_runs_with_no_new_checkpoint_gets_out_by_itself() {
+    gets_out_by_itself(
+        "hold-jobs n3 named=checkpoint; hold-jobs n3 too named=store; churn n3 by=power-losses every=1s for=30s; release-jobs n3",
+    );
+}
