@@ -1165,6 +1165,11 @@ edit of the planted bug `a-lone-copy-hides-a-jump`. A second reader found it as 
 `catching_up/a_member_that_skipped_an_entry_is_no_witness_for_it` prints each member's state while four of them still fetch and survey by turns. Since [H2564](../bugs/h2564-each-fetched-segment-costs-two-syncs.md)'s fix,
 three are fetching at that moment, where they had been surveying. The same four are damaged, no write is taken, and the same loss is then reported.
 
+## The stated disk after a forced recovery
+
+The simulator's check of the stated disk took the rate of writes from the oracle's commits, which stand still after a forced recovery. So fresh seed 212287455979523 of the usual climate failed: it wrote steadily after one,
+and none of that was in its sum. The check now follows the leader's log there. The sum and the 30 s are unchanged, and that seed takes the same course and passes. Nobody else has checked this change yet.
+
 ## The audit's orders for a faulty disk
 
 Since 47b0e6e3 the orders had one more field than the audit sent, so a node ended as soon as a scenario steered its disk. None of those scenarios is in CI.

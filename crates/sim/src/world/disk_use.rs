@@ -44,13 +44,18 @@ impl World {
     }
 
     pub(super) fn check_disk_use(&mut self) -> Check {
+        // After a forced recovery the oracle follows no commits, so the leader's log stands in for them.
+        let leader = self.eras.as_ref().and_then(|_| self[self.leader()?].process.as_ref());
+        let leaders_end = leader.map(|process| process.node.end().end);
         let (now, config, seen) = (self.now, &self.setup.config, &mut self.disk_use);
         let pause = config.election_timeout / 2;
         let is_due = seen.commits.back().is_none_or(|&(at, _)| at + pause <= now);
         let Some(grace) = seen.grace.filter(|_| is_due) else { return Ok(()) };
         // The checkpoints of so long are ageing at once, so a burst of that length counts as the busiest rate.
         let span = config.fsync_window + config.election_timeout;
-        let commit = self.oracle.newest_commit().end;
+        let newest = self.oracle.newest_commit().end;
+        let commit = leaders_end.or(seen.commits.back().filter(|_| self.eras.is_some()).map(|it| it.1));
+        let commit = commit.unwrap_or(newest);
         while seen.commits.pop_front_if(|(at, _)| *at + span < now).is_some() {}
         seen.commits.push_back((now, commit));
         let rate = commit.saturating_sub(seen.commits[0].1) as f64 / span.as_secs_f64();
