@@ -143,14 +143,10 @@ Both fail at e3709ef8 and at 5d6fa5e9. Neither has a script.
   The leader kept recording trios with those two, and none with the three healthy voters.
 - **Ragged 9300404004,** with `--keepers power-safe`, rightly stopped after a blackout of three voters. Half a minute later its report named an earlier entry, which no disk held and which had never been committed. The oracle calls that needless.
 
-## Two reports of serving without a repair
+## A node said that it served one step before it had synced a repair
 
-Each came once in about 5,000 seeds while 0.5 was being written, as `serves, and has not repaired`. Neither has a script, and neither lost a write.
-
-- **A trim removed a node's last hole while the repair of another was still on its way to the disk.** The service learns of a trim after the step's writes, so the node said `serving` one step before it
-  synced that repair. By reading, a vote still waits for the write. The lead is to sync a change of standing at the end of the step too.
-- **After a forced recovery, a proven node skipped an entry beyond its log's end,** and served once a checkpoint stood for it. The oracle objected, probably because an unacknowledged copy of that
-  entry had been ruined on its disk. We did not confirm that.
+It came once in about 5,000 seeds while 0.5 was being written, as `serves, and has not repaired`. It has no script, and lost no write. A trim removed the node's last hole while the repair of another was still on
+its way to the disk. The service learns of a trim after the step's writes, so the node said `serving` one step early. By reading, a vote still waits for the write. The lead is to sync a change of standing at the end of the step too.
 
 ## A recovering learner outgrew the stated disk
 

@@ -1231,3 +1231,13 @@ The default has its own scripts, 450 fixed seeds, and `faults/proof.rs` on real 
 - It excuses a report whenever too few voters have proof, even after clean stops or beside a whole backstop, and the seeds under the default have no ceilings. Only scripts show that no person is needed.
 - An image, a false declaration or a lone voter at any time in a run turns the new check off. The old checks remain.
 - `fresh_seeds_keep_the_promises` runs under `resume` only, no seed runs at version 4, and the audit has no scenario for the default.
+
+## An entry that was cut short, and then jumped over
+
+Seed 1101 of `usual`, without keepers, said that n3 served without an entry that had been ruined on its disk. n3 had crashed while it wrote that entry, and had never acknowledged it. The oracle already lets a node
+skip such an entry if its memo lacks it. But it asked that at every step, by where the log ended, and n3 jumped far past the entry before it served. It now asks once, at the first step after the damage.
+An entry that is ruined again is judged afresh. No excuse for a lost write changes.
+
+## The half-upgraded cluster's blackout
+
+`a_cluster_that_is_half_upgraded_returns_from_outages` ends with a power loss of all five. From version 5 the default reports that, so from there the story runs under `--after-blackout resume`, with the same demands.

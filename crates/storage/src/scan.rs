@@ -276,6 +276,8 @@ impl Scan {
                 tail.acked_at_most = tail.acked_at_most.max(far.acked_at_most);
                 tail.is_torn |= far.is_torn;
             }
+            // A later start does not read a tail that has no bound, and must conclude the same.
+            tail.is_torn &= tail.acked_at_most != AckBound::OPEN_ENDED;
             tail.acked_at_most = lasts.into_iter().map(AckBound::of).fold(tail.acked_at_most, AckBound::max);
         }
         tail

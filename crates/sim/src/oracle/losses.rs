@@ -139,6 +139,8 @@ impl Oracle {
             if is_damage && !self.nodes[member].overlooked.contains(&entry.id) {
                 let known = &mut self.nodes[member];
                 known.ruined.push(entry.clone());
+                known.cut_short.retain(|&id| id != entry.id);
+                known.is_cut_short_unsorted = true;
                 known
                     .cut_short
                     .extend(Some(entry.id).filter(|id| !known.unproven && id.term_index() > known.reached));

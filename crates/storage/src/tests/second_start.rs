@@ -64,6 +64,19 @@ fn a_second_start_without_metadata_does_not_take_a_missing_segment_for_the_tail(
     assert_eq!(start(&node), start(&node));
 }
 
+/// H2617. The last segment is cut off, so nothing bounds the log, and the second start does not read the tail at all.
+#[test]
+fn a_first_start_that_finds_no_end_to_the_log_calls_nothing_torn() {
+    let mut node = Node::new();
+    [&[97, 745][..], &[57], &[441, 305], &[0, 881]].into_iter().for_each(|sizes| _ = node.append(sizes));
+    node.unwrite(1496..1544);
+    node.disk.change(&node.segment(2 * SEGMENT), Vec::clear);
+    node.disk.remove(&node.segment(SEGMENT)).unwrap();
+    remove_metadata(&node, [true; COPIES]);
+    let first = start(&node);
+    assert!(first.contains("is_torn: false") && first == start(&node), "{first}");
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { cases: 3000, failure_persistence: None, ..Default::default() })]
 
