@@ -257,4 +257,5 @@ These are diaries, not decisions.
 - [A lost rack, measured beside 0.3](findings/measuring-the-lost-rack.md)
 - [Every run behind the results of 0.4](findings/measuring-0-4.md)
 - [What the fixes since 0.2 cost](findings/what-the-fixes-cost.md), and [every run that measured them](findings/measuring-the-fixes.md)
+- [What the fixes since 0.4 cost in a rack outage](findings/the-rack-outage-after-0-4.md)
 - [The results of 0.1](findings/results-of-0-1.md), and [earlier ones](findings/earlier-results.md)

@@ -6,7 +6,7 @@
 
 **Cause.** `take` told histories apart only by where they began, which a gap does not move. So release 0.4 did the same after a blackout that it did not report.
 
-**Fix.** A backup is kept if the cluster has since skipped its revision, or has put that in doubt.
+**Fix.** A backup is kept if the cluster has since skipped its revision, or has put that in doubt. So is one of the last revision before a gap: a test of the first fix lost a user and a lease that way, since neither takes a revision.
 
 **Cost.** Such a backup stays until a person deletes it, or 64 more gaps have followed.
 

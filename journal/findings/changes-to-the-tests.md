@@ -1241,3 +1241,13 @@ An entry that is ruined again is judged afresh. No excuse for a lost write chang
 ## The half-upgraded cluster's blackout
 
 `a_cluster_that_is_half_upgraded_returns_from_outages` ends with a power loss of all five. From version 5 the default reports that, so from there the story runs under `--after-blackout resume`, with the same demands.
+
+## The end of a log, with a lone copy of the metadata
+
+Since [L2041](../bugs/l2041-a-lone-copy-hid-the-writes-after-a-jump.md), a node with one copy of its metadata does not take a hole for the end of its log, but reads on after its last intact entry. The oracle still stopped at the hole.
+In the usual seed 1151, a torn power loss left such a node with no sign of an end after that entry, and two other voters had lost their ends too. The oracle called their report needless.
+With a lone copy, it now looks for the end in both places, by the same test of what the disk holds.
+
+## A backup of the last revision before a gap
+
+`a_backup_of_a_revision_that_a_blackout_took_is_kept` demanded that such a backup is deleted. It may hold the only copy of a lease or a user, so the test now demands that it stays, and that the one before it goes.

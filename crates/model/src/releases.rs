@@ -118,4 +118,6 @@ fn a_keeper_releases_nothing_that_one_failed_disk_could_then_take() {
     for rule in weakened.into_iter().chain([Rule::CountsFollowersAcks]) {
         assert!(!search(rule).iter().all(is_safe), "{rule:?}");
     }
+    // A cluster at version 4 still runs this rule.
+    assert!(search(Rule::CountsFollowersAcks).iter().all(State::has_a_copy));
 }

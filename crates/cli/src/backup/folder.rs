@@ -95,7 +95,11 @@ impl Folder {
         let (others, mut before_gaps) =
             (archive.backups.iter().filter(|it| it.path != newest), archive.backups_before_gaps());
         // These may have the only copy of writes that a blackout took.
-        let is_in_a_gap = |name: Name| store.may_be_of_a_lost_write(name.revision);
+        let is_in_a_gap = |name: Name| {
+            // A change to a lease or a user takes no revision, so it may lie at the one that a gap follows.
+            store.may_be_of_a_lost_write(name.revision)
+                || store.gaps().iter().any(|gap| gap.after == name.revision)
+        };
         before_gaps
             .extend(others.clone().filter(|it| it.name.is_some_and(is_in_a_gap)).map(|it| it.path.clone()));
         let mut others = Vec::from_iter(others.filter_map(|it| Some((it.name?, &it.path))));
@@ -168,11 +172,11 @@ fn a_backup_of_a_revision_that_a_blackout_took_is_kept() -> Result<()> {
         history: Revision(0),
         revision: Revision(revision),
     };
-    let names = [kept, kept + 3, end].map(name);
+    let names = [kept - 1, kept, kept + 3, end].map(name);
     let files = names.map(|name| dir.path().join(name.to_string()));
     files.iter().try_for_each(|file| fs::write(file, ""))?;
     let folder = Folder { dir: dir.path().into(), keep: 1, keep_for: None };
-    folder.rotate(&files[2], names[2], &store, &mut Vec::new())?;
-    assert_eq!(files.map(|file| file.exists()), [false, true, true]);
+    folder.rotate(&files[3], names[3], &store, &mut Vec::new())?;
+    assert_eq!(files.map(|file| file.exists()), [false, true, true, true]);
     Ok(())
 }

@@ -78,11 +78,20 @@ impl Oracle {
     pub(super) fn shows_its_end(&self, member: NodeId) -> bool {
         let (host, intact) = (self.host(member), self.intact_entries(member));
         let is_lone = || self.possible_voter_sets().iter().any(|it| it.len() == 1 && it.contains(member));
-        let start = match raw_disk::synced_to(host) {
-            Some(synced_to) => synced_to.end,
-            None if self.setup.trusts_disks() || is_lone() => return false,
-            None => intact.last().map_or(0, |entry| entry.id.end),
-        };
+        let (metadata, last) = (raw_disk::metadata(host), intact.last().map_or(0, |entry| entry.id.end));
+        let shows_after = |start| self.shows_an_end_after(member, &intact, start);
+        match metadata.synced_to {
+            // L2041: a lone copy may be from before a jump, so blank space before an intact entry need not be the end.
+            Some(synced_to) if metadata.metadata_copies == 1 && synced_to.end < last && !is_lone() => {
+                shows_after(synced_to.end) && shows_after(last)
+            }
+            Some(synced_to) => shows_after(synced_to.end),
+            None => !self.setup.trusts_disks() && !is_lone() && shows_after(last),
+        }
+    }
+
+    fn shows_an_end_after(&self, member: NodeId, intact: &[Rc<Written>], start: Offset) -> bool {
+        let host = self.host(member);
         let log = raw_disk::read_log(host, start..raw_disk::extent(host).end);
         let is_padding = |at| intact.iter().any(|entry| entry.start() <= at && at < entry.id.end);
         // What stands for a missing byte can happen to complete a word.
