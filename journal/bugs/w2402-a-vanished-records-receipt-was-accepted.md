@@ -1,6 +1,6 @@
 # W2402: the receipt of a record that a blackout took was accepted once it was trimmed
 
-**Status: partly fixed.** A test of [the recovery that keeps the history](../proof-after-a-blackout.md) found it on real processes, before any release had that.
+**Status: fixed.** That holds only for a member whose state is current: a follower that is behind still accepts such a receipt, as below. A test of [the recovery that keeps the history](../proof-after-a-blackout.md) found it on real processes, before any release had that.
 
 **How it showed.** A blackout dropped a record, and `caulk recover` went on without an era. An append after that record's receipt was refused until the log was trimmed past it, and was then accepted.
 A reader that resumed by index alone was not refused either.
