@@ -10,4 +10,6 @@
 
 **Cost.** Such a backup stays until a person deletes it, or 64 more gaps have followed.
 
+**What may be left.** A backup of the last revision before those in doubt is still rotated out, and could hold such a lease or user. That was seen by reading, and has not been staged.
+
 **Test.** `a_backup_of_a_revision_that_a_blackout_took_is_kept`.

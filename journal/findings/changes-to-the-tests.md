@@ -1246,7 +1246,8 @@ An entry that is ruined again is judged afresh. No excuse for a lost write chang
 
 Since [L2041](../bugs/l2041-a-lone-copy-hid-the-writes-after-a-jump.md), a node with one copy of its metadata does not take a hole for the end of its log, but reads on after its last intact entry. The oracle still stopped at the hole.
 In the usual seed 1151, a torn power loss left such a node with no sign of an end after that entry, and two other voters had lost their ends too. The oracle called their report needless.
-With a lone copy, it now looks for the end in both places, by the same test of what the disk holds.
+At a start with a lone copy, it now looks for the end in both places, by the same test of what the disk holds. That explains only a refusal.
+A first version set `end_hidden`. A second reading showed that this could also take away a sign of a lost write, before the start or after a later power loss, so it was withdrawn.
 
 ## A backup of the last revision before a gap
 

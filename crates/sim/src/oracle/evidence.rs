@@ -78,16 +78,24 @@ impl Oracle {
     pub(super) fn shows_its_end(&self, member: NodeId) -> bool {
         let (host, intact) = (self.host(member), self.intact_entries(member));
         let is_lone = || self.possible_voter_sets().iter().any(|it| it.len() == 1 && it.contains(member));
-        let (metadata, last) = (raw_disk::metadata(host), intact.last().map_or(0, |entry| entry.id.end));
-        let shows_after = |start| self.shows_an_end_after(member, &intact, start);
-        match metadata.synced_to {
-            // L2041: a lone copy may be from before a jump, so blank space before an intact entry need not be the end.
-            Some(synced_to) if metadata.metadata_copies == 1 && synced_to.end < last && !is_lone() => {
-                shows_after(synced_to.end) && shows_after(last)
-            }
-            Some(synced_to) => shows_after(synced_to.end),
-            None => !self.setup.trusts_disks() && !is_lone() && shows_after(last),
-        }
+        let start = match raw_disk::synced_to(host) {
+            Some(synced_to) => synced_to.end,
+            None if self.setup.trusts_disks() || is_lone() => return false,
+            None => intact.last().map_or(0, |entry| entry.id.end),
+        };
+        self.shows_an_end_after(member, &intact, start)
+    }
+
+    /// L2041: a lone copy of the metadata may be from before a jump, so the node also reads on after its last intact entry.
+    pub(super) fn hides_an_end_past_a_hole(&self, member: NodeId) -> bool {
+        let intact = self.intact_entries(member);
+        let (Some(synced_to), Some(last)) = (raw_disk::synced_to(self.host(member)), intact.last()) else {
+            return false;
+        };
+        !self.setup.trusts_disks()
+            && self.possible_voter_sets().iter().any(|voters| voters.len() > 1)
+            && synced_to.end < last.id.end
+            && !self.shows_an_end_after(member, &intact, last.id.end)
     }
 
     fn shows_an_end_after(&self, member: NodeId, intact: &[Rc<Written>], start: Offset) -> bool {
