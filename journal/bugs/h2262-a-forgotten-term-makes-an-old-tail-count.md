@@ -15,7 +15,7 @@ In the seed, n3's bound ended at offset 49,152, and n2 knew that entry 128 was c
 showed that n3's ruined part held nothing that n2 lacks. That sets this apart from [K3](k03-a-loss-that-may-be-none.md), where the disks cannot tell.
 
 **Why the oracle did not excuse it.** It does excuse the plain story, as a majority that lost the ends of their logs. But in the seed, n3's ruined part lay beyond a dropped write. Since the fix of
-[L2041](l2041-a-lone-copy-hid-the-writes-after-a-jump.md), a node with a lone copy reads on past such a gap. The oracle's `shows_its_end` still stops there, and so holds that n3 can tell where its log ended.
+[L2041](l2041-a-lone-copy-hid-the-writes-after-a-jump.md), a node with a lone copy reads on past such a gap. The oracle's `shows_its_end` stopped there, and so held that n3 could tell where its log ended.
 Release 0.3 stops there too, so this form of the story is new. It is part of the cost of that fix.
 
 **Lead,** not tried. In `row_4_may_be_acked`, let an answer deny if its term is unknown and its bound ends no later than a known commit of the best chain. That relaxes a rule which guards against
@@ -25,7 +25,8 @@ silent loss, so the model must check it first. Three things need care:
 - A lone copy may hide a jump, and then the offset is too low. Today the unknown term can mask what is left of L2041.
 - After a forced recovery, a later leader need not have an earlier era's commit.
 
-Until then the oracle will fail such a seed. To make it read the tail as the node does would widen an excuse for a refusal.
+The usual seed 1151 came to meet this form too. The oracle [now reads the tail as the node does](../findings/changes-to-the-tests.md#the-end-of-a-log-with-a-lone-copy-of-the-metadata), which widens an excuse for a refusal.
+So random seeds count both forms under that excuse and its ceiling, and only the two scripts fail for this bug.
 
 **Tests,** expected to fail:
 

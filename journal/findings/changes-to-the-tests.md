@@ -1249,6 +1249,8 @@ In the usual seed 1151, a torn power loss left such a node with no sign of an en
 At a start with a lone copy, it now looks for the end in both places, by the same test of what the disk holds. That explains only a refusal.
 A first version set `end_hidden`. A second reading showed that this could also take away a sign of a lost write, before the start or after a later power loss, so it was withdrawn.
 
+The seed is most likely a case of [H2262](../bugs/h2262-a-forgotten-term-makes-an-old-tail-count.md), which stays open: its leader kept every write. That bug's second script used to fail by the oracle's verdict, and now fails as its first does, by the report in its output.
+
 ## A backup of the last revision before a gap
 
 `a_backup_of_a_revision_that_a_blackout_took_is_kept` demanded that such a backup is deleted. It may hold the only copy of a lease or a user, so the test now demands that it stays, and that the one before it goes.
