@@ -239,6 +239,7 @@ These are diaries, not decisions.
 - [Planted bugs that survived](findings/bugs-that-survived.md)
 - [Release 0.2 as a user gets it](findings/the-packages-of-0-2.md)
 - [A fleet loses a rack, on release 0.4](findings/a-fleet-loses-a-rack.md)
+- [A fleet loses a rack, on release 0.5](findings/a-fleet-loses-a-rack-on-0-5.md)
 - [Release 0.4 as a user gets it](findings/the-packages-of-0-4.md)
 - [What the simulator found in the rules for members, directories and racks](findings/simulating-members.md)
 - [Full logs on separate machines](findings/full-logs-on-separate-machines.md)
