@@ -190,6 +190,21 @@ fn fleet_outage(flags: &str) -> Result<Value> {
 }
 
 #[test]
+fn members_that_were_killed_paused_or_cut_off_return_and_lose_nothing() -> Result<()> {
+    if !can_stage(&[Need::SocketFilters]) {
+        return Ok(());
+    }
+    for fault in ["kill", "pause", "cut-off"] {
+        let report = fleet_outage(&format!("--clusters 1 --down 2 --dark 10s --fault {fault}"))?;
+        let members = report["returning_members"].as_array().context("no members")?;
+        assert!(members.len() == 2 && members.iter().all(|it| it["ready_s"].is_f64()), "{report}");
+        // Only the writes of a trio take so long.
+        assert!(report["busy_clusters"][0]["dark_p99_ms"].as_f64() >= Some(2000.0), "{report}");
+    }
+    Ok(())
+}
+
+#[test]
 fn after_a_silent_outage_of_a_labelled_rack_only_the_cluster_that_lost_an_entry_refuses() -> Result<()> {
     if !can_stage(&[Need::SocketFilters]) {
         return Ok(());

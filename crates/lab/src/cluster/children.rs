@@ -4,7 +4,7 @@
 //! harness ends, the pipe closes, and the shell kills its group: our children, and nothing else.
 
 use anyhow::{Context, Result};
-use rustix::process::{Pid, Signal, kill_process_group};
+use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 use std::ffi::OsStr;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -32,6 +32,16 @@ impl Default for ProcessGroup {
 }
 
 impl ProcessGroup {
+    /// SIGSTOP, but not for the shell, which must still notice the end of the harness.
+    pub fn pause(&self) -> Result<()> {
+        kill_process_group(Pid::from_child(&self.reaper), Signal::STOP)?;
+        Ok(kill_process(Pid::from_child(&self.reaper), Signal::CONT)?)
+    }
+
+    pub fn resume(&self) -> Result<()> {
+        Ok(kill_process_group(Pid::from_child(&self.reaper), Signal::CONT)?)
+    }
+
     /// SIGKILL. Nothing may be started in this group afterwards.
     pub fn kill(&self) {
         // The group keeps its id until the shell has been waited for. It fails only if it has been cut already.

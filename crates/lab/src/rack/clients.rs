@@ -123,12 +123,9 @@ impl<'a> Clients<'a> {
             let usual = load::Plan::new(Pace::Open { rate });
             let connections = usual.connections.min(rate as usize / 100).max(1);
             let plan = load::Plan { connections, timeout: TIMEOUT, ..usual };
-            let mut running = client.endpoints.clone();
-            self.plan
-                .already_down(client.cluster)
-                .into_iter()
-                .rev()
-                .for_each(|member| drop(running.remove(member)));
+            let called =
+                (0..).zip(&client.endpoints).filter(|&(it, _)| self.plan.is_called(client.cluster, it));
+            let running = Vec::from_iter(called.map(|(_, endpoint)| endpoint.clone()));
             let mut load = Load::start(&running, &client.keys, plan, &self.threads).await;
             let last_sent = load.newest_write_by(cut + self.plan.dark - self.skew);
 

@@ -4,7 +4,7 @@ use super::caps::Caps;
 use super::damage::{Damager, ruin_recent};
 use super::layout::Layout;
 use super::network::{Network, proxy_between};
-use super::plan::{MEMBERS, NODES_PER_MACHINE, Plan, is_keeper, name};
+use super::plan::{Fault, MEMBERS, NODES_PER_MACHINE, Plan, is_keeper, name};
 use super::record::{Metadata, NodeRecord, Stage, Stalled, Traffic};
 use crate::cluster::{Node, ProcessGroup, Program, empty, poll, status_at};
 use crate::disk::damage::Files;
@@ -215,6 +215,9 @@ impl<'a> Hosts<'a> {
     /// Has the rack's disks journal their changes, so that a power loss can undo those, and has some drop their fsyncs.
     pub fn arm_disks(&mut self, outage: u32, cut: Instant) -> Result<()> {
         let plan = self.plan;
+        if plan.fault != Fault::Power {
+            return Ok(());
+        }
         each(&mut self.hosts, |host| {
             let drops = plan.planned_damage(outage, host.record.cluster, host.record.member).dropped_fsyncs;
             let faults = Faults { dropped_syncs: drops.into(), ..Faults::default() };
@@ -227,19 +230,27 @@ impl<'a> Hosts<'a> {
         Ok(())
     }
 
-    /// Takes a last look at the nodes, and cuts the power when it is `due`, however long that look takes.
+    /// Takes a last look at the nodes, and cuts the power, or stages the other fault, when it is `due`, however long that look takes.
     /// Returns when that was, by the wall clock.
     pub fn cut_power(&mut self, outage: u32, due: Instant) -> Result<Duration> {
-        let (plan, process_group, network) =
-            (self.plan, std::mem::take(&mut self.process_group), &mut self.network);
+        let (plan, network) = (self.plan, &mut self.network);
+        let process_group = match plan.fault.ends_processes() {
+            true => std::mem::take(&mut self.process_group),
+            false => self.process_group.clone(),
+        };
         let (standing, cut) = std::thread::scope(|scope| {
             let cutting = scope.spawn(|| {
                 network.fail_switches(plan, outage, due)?;
                 std::thread::sleep(due.saturating_duration_since(Instant::now()));
-                network.cut_power(plan, || {
-                    process_group.kill();
-                    (wall_clock(), due.elapsed())
-                })
+                let now = || (wall_clock(), due.elapsed());
+                match plan.fault {
+                    Fault::Power | Fault::Kill => network.cut_power(plan, || {
+                        process_group.kill();
+                        now()
+                    }),
+                    Fault::Pause => process_group.pause().map(|()| now()),
+                    Fault::CutOff => network.cut_off(plan).map(|()| now()),
+                }
             });
             let standing = each(&mut self.hosts, |host| host.check_before_outage(plan, outage, due));
             (standing, cutting.join().expect("cutting the power panicked"))
@@ -254,6 +265,11 @@ impl<'a> Hosts<'a> {
     /// A doomed cluster's survivors and keepers crash as well, so that no copy of the entry is left in their memory.
     pub fn deal_damage(&mut self, outage: u32, cut: Duration) -> Result<()> {
         let plan = self.plan;
+        if plan.fault != Fault::Power {
+            let killed = self.hosts.iter_mut().filter(|host| host.loses_power() && plan.fault == Fault::Kill);
+            killed.for_each(|host| host.node.crash());
+            return self.caps.count_from_now();
+        }
         let dies = |host: &Host| host.loses_power() || plan.is_doomed(outage, host.record.cluster);
         self.hosts.iter_mut().filter(|host| dies(host)).for_each(|host| host.node.kill());
         each(&mut self.hosts, |host| {
@@ -290,6 +306,11 @@ impl<'a> Hosts<'a> {
         let returns = |host: &Host| plan.runs_after(outage, host.record.cluster, host.record.member);
         self.network.show_running(plan, |cluster, member| plan.runs_after(outage, cluster, member))?;
         self.set_caps(returns)?;
+        if plan.fault == Fault::Pause {
+            self.process_group.resume()?;
+        }
+        let running = self.hosts.iter_mut().filter(|host| host.loses_power() && host.node.pid().is_some());
+        running.for_each(|host| host.record.started = Some(cut.elapsed().as_secs_f64()));
         self.start_where(returns, plan.naive, cut)
     }
 

@@ -136,6 +136,13 @@ impl Network {
         Ok(())
     }
 
+    /// Cuts all of the rack's nodes off from the others.
+    pub fn cut_off(&mut self, plan: &Plan) -> Result<()> {
+        self.set(|wire| {
+            (!plan.is_bystander(wire.cluster) && wire.leaves_the_rack(plan)).then_some(Link::Silent)
+        })
+    }
+
     /// Makes the rack's links dead as `kill` ends its nodes. Silence must come first, or the peers would see the
     /// connections close.
     pub fn cut_power<T>(&mut self, plan: &Plan, kill: impl FnOnce() -> T) -> Result<T> {

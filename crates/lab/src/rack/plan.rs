@@ -43,7 +43,27 @@ const MOST_ALREADY_DOWN: usize = 2;
 /// With `--damage lost-segments`, what the members of a rack lose.
 const LOST_SEGMENTS: [usize; 3] = [3, 2, 0];
 
-/// What the outage does to the nodes of the rack. With any but the standard damage, they all return.
+/// What takes the rack's nodes away. After any but a power cut they all return, and have forgotten nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, clap::ValueEnum, Serialize, Deserialize)]
+pub enum Fault {
+    /// They lose power, and suffer --damage
+    #[default]
+    Power,
+    /// Their processes are killed, and started again
+    Kill,
+    /// Their processes are frozen. The load calls only the other members
+    Pause,
+    /// The rack's switch drops all packets. The load calls only the other members
+    CutOff,
+}
+
+impl Fault {
+    pub fn ends_processes(self) -> bool {
+        matches!(self, Fault::Power | Fault::Kill)
+    }
+}
+
+/// What a power cut does to the nodes of the rack. With any but the standard damage, they all return.
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum, Serialize, Deserialize)]
 pub enum Damage {
     /// A random mix of torn tails, dropped fsyncs, flipped bits and worse. A few nodes stay down
@@ -80,7 +100,11 @@ pub struct Plan {
     #[arg(long, value_name = "N,...", default_value = "3", value_delimiter = ',',
         value_parser = clap::builder::RangedU64ValueParser::<usize>::new().range(1..=MAJORITY as u64))]
     pub down: Vec<usize>,
-    /// What the outage does to them
+    /// What takes them away
+    #[arg(long, value_enum, default_value_t, conflicts_with_all = ["damage", "worst_case", "all_drop_fsyncs", "doomed", "switch_first"])]
+    #[serde(default)]
+    pub fault: Fault,
+    /// What a power cut does to them
     #[arg(long, value_enum, default_value_t = Damage::Standard, conflicts_with_all = ["worst_case", "all_drop_fsyncs"])]
     pub damage: Damage,
     /// Give the nodes a --recovery-budget of nine tenths of their share of the disk, as --private-shares does
@@ -176,7 +200,7 @@ pub struct Plan {
     /// Clusters that lose every copy of an entry in the last outage [default: a few, from 50 clusters on]
     #[arg(long)]
     doomed: Option<usize>,
-    /// How long the power is off
+    /// How long the power is off, or the --fault lasts
     #[arg(long, default_value = "5s", value_parser = parse_duration)]
     pub dark: Duration,
     /// How long to watch after that, unless all is shown sooner. A cluster that should take writes and has not
@@ -205,7 +229,8 @@ impl Plan {
 
     /// The last clusters are the doomed ones, because they are the lightest.
     pub fn is_doomed(&self, outage: u32, cluster: usize) -> bool {
-        let few = if self.clusters >= 50 && !self.worst_case { 2 + self.clusters / 200 } else { 0 };
+        let has_some = self.clusters >= 50 && !self.worst_case && self.fault == Fault::Power;
+        let few = if has_some { 2 + self.clusters / 200 } else { 0 };
         let doomed = self.clusters.saturating_sub(self.doomed.unwrap_or(few))..self.clusters;
         self.is_last(outage) && doomed.contains(&cluster)
     }
@@ -265,6 +290,12 @@ impl Plan {
 
     pub fn is_already_down(&self, cluster: usize, member: usize) -> bool {
         self.already_down(cluster).contains(&member)
+    }
+
+    /// Whether the load calls a member. Calls to one that hangs would use up the generator's room for new ones.
+    pub fn is_called(&self, cluster: usize, member: usize) -> bool {
+        let hangs = self.loses_power(cluster, member) && !self.fault.ends_processes();
+        !hangs && !self.is_already_down(cluster, member)
     }
 
     /// How many members run throughout an outage.
@@ -334,14 +365,14 @@ impl Plan {
         cluster < self.busy && !self.is_bystander(cluster)
     }
 
-    /// What the peers of a node without power find its links to be.
+    /// What the peers of a node that is down find its links to be.
     pub fn dead_link(&self) -> Link {
-        if self.no_labels { Link::Cut } else { Link::PoweredOff }
+        if self.no_labels || self.fault == Fault::Kill { Link::Cut } else { Link::PoweredOff }
     }
 
     /// They hold the links to their cap, and make them silent.
     pub fn needs_proxies(&self) -> bool {
-        !(self.no_cap && self.no_labels && self.switch_first.is_zero())
+        !(self.no_cap && self.no_labels && self.switch_first.is_zero()) || self.fault == Fault::CutOff
     }
 
     fn usual_rate(&self, cluster: usize) -> u32 {
@@ -398,6 +429,8 @@ impl Plan {
             return PlannedDamage::default();
         } else if self.is_already_down(cluster, member) {
             return PlannedDamage { stays_down: true, ..PlannedDamage::default() };
+        } else if self.fault != Fault::Power {
+            return PlannedDamage::default();
         } else if self.all_drop_fsyncs {
             return PlannedDamage::dropping_fsyncs();
         } else if self.worst_case {

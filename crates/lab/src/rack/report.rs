@@ -2,7 +2,7 @@
 
 use super::breakdown::Breakdown;
 use super::lasting::Lasting;
-use super::plan::Plan;
+use super::plan::{Fault, Plan};
 use super::record::{ClientRecord, Outage, Share, Traffic};
 use super::returning::Returning;
 use super::trace::Trace;
@@ -368,7 +368,13 @@ impl Report {
             ),
             format!(
                 "{}, {} members down already, switches dying up to {:?} early",
-                if self.labels { "racks labelled and the cut silent" } else { "no labels" },
+                match self.plan.fault {
+                    Fault::Power if self.labels => "racks labelled and the cut silent",
+                    Fault::Power => "no labels",
+                    Fault::Kill => "the rack's nodes killed",
+                    Fault::Pause => "the rack's nodes paused",
+                    Fault::CutOff => "the rack cut off",
+                },
                 self.members_already_down,
                 self.plan.switch_first
             ),
