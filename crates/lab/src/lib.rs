@@ -25,6 +25,7 @@ pub mod proxy;
 pub mod rack;
 pub mod record;
 pub mod services;
+pub mod slow_machine;
 pub mod train;
 pub mod usage;
 

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use caulk_lab::{
     Findings, bench, bulk, change_members, chaos, cliffs, compare, cost, demo, failover, full_log, harm,
-    hostile, migration, node, rack, record, services, train,
+    hostile, migration, node, rack, record, services, slow_machine, train,
 };
 use clap::{Parser, Subcommand};
 use std::process::ExitCode;
@@ -49,6 +49,7 @@ enum Command {
     RackSwitch(rack::SwitchArgs),
     Record(record::Args),
     Sim(caulk_sim::Args),
+    SlowMachine(slow_machine::Args),
     Train(train::Args),
 }
 
@@ -79,6 +80,7 @@ fn main() -> Result<ExitCode> {
         Command::RackSwitch(args) => rack::run_switch(&args).map(|()| ExitCode::SUCCESS),
         Command::Record(args) => conclude(&record::run(&args)?, json),
         Command::Sim(args) => conclude(&caulk_sim::run(&args), json),
+        Command::SlowMachine(args) => conclude(&slow_machine::run(args)?, json),
         Command::Train(args) => conclude(&train::run(&args)?, json),
     }
 }

@@ -119,6 +119,20 @@ fn the_failover_benchmark_gets_right_answers() -> Result<()> {
     Ok(())
 }
 
+/// Nor is it for a test to judge the latency.
+#[test]
+fn the_benchmark_of_a_slow_machine_gets_right_answers() -> Result<()> {
+    let args = "slow-machine --slow leader --thefts 50%/30ms --runs 1 --rate 200 --seconds 6";
+    let (_, printed, report) = lab_whether_it_succeeds(args)?;
+    assert_eq!(
+        ["wrong_answers", "lost_writes", "watchers_behind"].map(|key| &report[key]),
+        [0, 0, 0],
+        "{printed}"
+    );
+    assert_eq!(report["runs"].as_array().map(Vec::len), Some(1), "{printed}");
+    Ok(())
+}
+
 #[test]
 fn the_failover_benchmark_gets_right_answers_with_power_safe_keepers() -> Result<()> {
     if !can_stage(&[Need::SocketFilters]) {

@@ -9,12 +9,14 @@ mod keepers;
 mod members;
 mod network;
 mod node;
+mod starvation;
 pub mod tls;
 
 pub use crate::proxy::Link;
 pub use address::Subnet;
 pub use children::{ProcessGroup, built, caulk, program};
 pub use node::{Node, Program, empty, metrics_at, status_at};
+pub use starvation::{StarvedMachine, Theft};
 
 use crate::disk::{PowerLoss, Remains, Rng, wall_clock};
 use anyhow::{Context, Result, bail, ensure};

@@ -1,7 +1,7 @@
 //! One member's machine: its addresses, its directories, and its process while there is one.
 
 use super::children::{ProcessGroup, built, caulk, child_command};
-use super::{BACKGROUND, poll};
+use super::{BACKGROUND, StarvedMachine, poll};
 use crate::disk::damage::{self, Backup, Files, Harm, Spot};
 use crate::disk::{Aftermath, Faults, Folder, PowerLoss, Remains, Rng, lose_power, wall_clock};
 use crate::grpc::{Failure, Pool, Request};
@@ -57,6 +57,8 @@ pub struct Node {
     pub launcher: Vec<String>,
     /// For a process that is to die at one moment with many others.
     pub process_group: Option<Arc<ProcessGroup>>,
+    /// For a process that is to be short of CPU from its start.
+    pub starved_by: Option<Arc<StarvedMachine>>,
     pub data_dir: PathBuf,
     pub run_dir: PathBuf,
     /// What its machine remembers across a power loss.
@@ -89,6 +91,7 @@ impl Node {
             left_out: Vec::new(),
             launcher: Vec::new(),
             process_group: None,
+            starved_by: None,
             data_dir: home.join("data"),
             run_dir: home.join("run"),
             cache_dir: home.join("cache"),
@@ -156,7 +159,12 @@ impl Node {
         self.note("start");
         let log = self.open_log()?;
         self.process = Some(self.command()?.stdout(log.try_clone()?).stderr(log).spawn()?);
-        Ok(())
+        self.starve()
+    }
+
+    /// Puts the process that runs now on [`Node::starved_by`] too.
+    pub fn starve(&self) -> Result<()> {
+        self.starved_by.iter().zip(self.pid()).try_for_each(|(machine, pid)| machine.add(pid))
     }
 
     /// The process, from [`Node::start`] until the harness ends it.
@@ -236,12 +244,13 @@ impl Node {
     }
 
     pub fn pause(&mut self) {
+        self.starved_by.iter().zip(self.pid()).for_each(|(machine, pid)| machine.remove(pid));
         self.paused = self.signal(Signal::STOP);
     }
 
     pub fn resume(&mut self) {
-        if std::mem::take(&mut self.paused) {
-            self.signal(Signal::CONT);
+        if std::mem::take(&mut self.paused) && self.signal(Signal::CONT) {
+            self.starve().expect("the process is there");
         }
     }
 

@@ -11,6 +11,9 @@ mod report;
 mod scenario;
 mod testbed;
 
+pub(crate) use cure::TWO_TWO_ONE;
+pub(crate) use testbed::Testbed;
+
 use crate::cluster::Program;
 use crate::load::Threads;
 use anyhow::{Result, ensure};

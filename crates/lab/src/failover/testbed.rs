@@ -35,8 +35,12 @@ impl Testbed {
 
     /// Its clients call only these `nodes`.
     pub async fn start_load(&self, nodes: &[usize], rate: u32, threads: &Threads) -> Load {
-        let endpoints: Vec<_> = nodes.iter().map(|&node| self.endpoints[node].clone()).collect();
         let plan = Plan { traces_guards: true, ..Plan::new(Pace::Open { rate }) };
+        self.start_planned_load(nodes, plan, threads).await
+    }
+
+    pub async fn start_planned_load(&self, nodes: &[usize], plan: Plan, threads: &Threads) -> Load {
+        let endpoints: Vec<_> = nodes.iter().map(|&node| self.endpoints[node].clone()).collect();
         Load::start(&endpoints, &self.keys, plan, threads).await
     }
 

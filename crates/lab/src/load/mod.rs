@@ -153,13 +153,17 @@ impl Load {
 
     /// The figures of several loads as one: percentiles are of all their calls, and the gap is the longest of any load.
     pub fn take_joint_window(loads: &mut [Load]) -> Window {
+        Load::take_joint_stretch(loads).window()
+    }
+
+    pub fn take_joint_stretch(loads: &mut [Load]) -> Stretch {
         let mut joint = Stretch::default();
         for one in loads.iter_mut().map(Load::take_stretch) {
             let length = joint.length.max(one.length);
             joint.extend(&one);
             joint.length = length;
         }
-        joint.window()
+        joint
     }
 
     /// As [`Load::take_window`], for figures that are to be joined to later ones.

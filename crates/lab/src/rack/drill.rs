@@ -147,6 +147,7 @@ impl Drill<'_> {
         self.hosts.put_caps_on()?;
         sleep_until(cut - self.plan.switch_first - JOURNAL_LEAD);
         self.hosts.arm_disks(number, cut)?;
+        self.hosts.starve()?;
         sleep_until(cut - self.plan.switch_first - LAST_LOOK);
         let at = self.hosts.cut_power(number, cut)?;
         self.progress.begin("dealing damage", 0);

@@ -4,9 +4,9 @@ use super::caps::Caps;
 use super::damage::{Damager, ruin_recent};
 use super::layout::Layout;
 use super::network::{Network, proxy_between};
-use super::plan::{Fault, MEMBERS, NODES_PER_MACHINE, Plan, is_keeper, name};
+use super::plan::{Fault, MEMBERS, NODES_PER_MACHINE, Plan, SLOW_MEMBER, is_keeper, name};
 use super::record::{Metadata, NodeRecord, Stage, Stalled, Traffic};
-use crate::cluster::{Node, ProcessGroup, Program, empty, poll, status_at};
+use crate::cluster::{Node, ProcessGroup, Program, StarvedMachine, empty, poll, status_at};
 use crate::disk::damage::Files;
 use crate::disk::{Faults, wall_clock};
 use crate::usage::evict;
@@ -212,6 +212,15 @@ impl<'a> Hosts<'a> {
         })
     }
 
+    /// With `--slow-machine`, its theft begins, and lasts until all are brought back.
+    pub fn starve(&mut self) -> Result<()> {
+        let machine = self.plan.slow_machine.map(StarvedMachine::new);
+        self.hosts.iter_mut().filter(|host| host.record.member == SLOW_MEMBER).try_for_each(|host| {
+            host.node.starved_by = machine.clone();
+            host.node.starve()
+        })
+    }
+
     /// Has the rack's disks journal their changes, so that a power loss can undo those, and has some drop their fsyncs.
     pub fn arm_disks(&mut self, outage: u32, cut: Instant) -> Result<()> {
         let plan = self.plan;
@@ -373,6 +382,7 @@ impl<'a> Hosts<'a> {
     /// Lifts the caps, and starts the nodes that stayed down or were down already.
     pub fn bring_back_all(&mut self, cut: Instant) -> Result<()> {
         self.caps.lift()?;
+        self.hosts.iter_mut().for_each(|host| host.node.starved_by = None);
         self.network.show_running(self.plan, |_, _| true)?;
         self.start_where(|_| true, false, cut)
     }

@@ -2,6 +2,7 @@
 
 use super::disk_speed::DiskSpeed;
 use crate::cap::Rates;
+use crate::cluster::Theft;
 use crate::disk::drill::PlannedDamage;
 use crate::load::{Shape, State};
 use crate::proxy::Link;
@@ -13,6 +14,8 @@ use std::time::Duration;
 
 pub const MEMBERS: usize = 5;
 pub const MAJORITY: usize = 3;
+/// With `--slow-machine`, the member of each cluster that is on it.
+pub const SLOW_MEMBER: usize = 0;
 /// The nodes' default.
 const FSYNC_WINDOW: Duration = Duration::from_secs(2);
 /// The reference machine: this many nodes share this disk and link.
@@ -197,6 +200,11 @@ pub struct Plan {
     /// is only measured
     #[arg(long, value_name = "TIMES", default_value_t = 2)]
     pub bystander_limit: u8,
+    /// The first member of each cluster is on a machine that loses this share of its time, in bursts of this mean length, as in
+    /// 50%/30ms. That begins after the usual latency has been measured. No client calls that member
+    #[arg(long, value_name = "SHARE/BURST", conflicts_with = "fault")]
+    #[serde(default)]
+    pub slow_machine: Option<Theft>,
     /// Clusters that lose every copy of an entry in the last outage [default: a few, from 50 clusters on]
     #[arg(long)]
     doomed: Option<usize>,
@@ -295,7 +303,8 @@ impl Plan {
     /// Whether the load calls a member. Calls to one that hangs would use up the generator's room for new ones.
     pub fn is_called(&self, cluster: usize, member: usize) -> bool {
         let hangs = self.loses_power(cluster, member) && !self.fault.ends_processes();
-        !hangs && !self.is_already_down(cluster, member)
+        let is_slow = self.slow_machine.is_some() && member == SLOW_MEMBER;
+        !hangs && !is_slow && !self.is_already_down(cluster, member)
     }
 
     /// How many members run throughout an outage.
