@@ -3,7 +3,7 @@
 use crate::grpc::connect_for_bulk;
 use crate::pin::RollCall;
 use anyhow::{Context, Result, anyhow, ensure};
-use caulk_node::kv::Store;
+use caulk_node::kv::{Revision, Store};
 use caulk_server::archive::{Archive, Name};
 use caulk_server::backup;
 use caulk_server::dial::DialArgs;
@@ -96,9 +96,9 @@ impl Folder {
             (archive.backups.iter().filter(|it| it.path != newest), archive.backups_before_gaps());
         // These may have the only copy of writes that a blackout took.
         let is_in_a_gap = |name: Name| {
-            // A change to a lease or a user takes no revision, so it may lie at the one that a gap follows.
-            store.may_be_of_a_lost_write(name.revision)
-                || store.gaps().iter().any(|gap| gap.after == name.revision)
+            // A change to a lease or a user takes no revision, so it may lie at the last one before a gap or a doubt.
+            let next = Revision(name.revision.0.saturating_add(1));
+            store.may_be_of_a_lost_write(name.revision) || store.may_be_of_a_lost_write(next)
         };
         before_gaps
             .extend(others.clone().filter(|it| it.name.is_some_and(is_in_a_gap)).map(|it| it.path.clone()));
@@ -162,21 +162,27 @@ async fn within_patience<T>(call: impl Future<Output = Result<T, tonic::Status>>
 /// L2403.
 #[test]
 fn a_backup_of_a_revision_that_a_blackout_took_is_kept() -> Result<()> {
-    use caulk_node::kv::{ExecContext, Revision};
+    use caulk_node::kv::{Command, ExecContext, Op, Put, Resumed};
     let (dir, mut store) = (tempfile::tempdir()?, Store::default());
-    let (kept, end) = (store.revision().0, 1 << 32);
-    store.leave_gap(Revision(end), ExecContext { offset: 0, lease_clock: Default::default(), salt: 0 });
+    let context = ExecContext { offset: 0, lease_clock: Default::default(), salt: 0 };
+    let (kept, second, end) = (store.revision().0, 1 << 32, 1 << 33);
+    store.leave_gap(Revision(second), context);
+    let put = Command::Op(Op::Put(Put { key: "key".into(), ..Put::default() }));
+    (0..4).for_each(|_| assert!(store.execute(&put, &[], context).is_ok()));
+    // The last two of those are in doubt.
+    store.resume(Resumed { term: 1, nonce: 1, kept_to: 0 }, 2, context);
+    store.leave_gap(Revision(end), context);
     let name = |revision| Name {
         at: SystemTime::now(),
         cluster: 7,
         history: Revision(0),
         revision: Revision(revision),
     };
-    let names = [kept - 1, kept, kept + 3, end].map(name);
+    let names = [kept - 1, kept, kept + 3, second + 1, second + 2, second + 3, end].map(name);
     let files = names.map(|name| dir.path().join(name.to_string()));
     files.iter().try_for_each(|file| fs::write(file, ""))?;
     let folder = Folder { dir: dir.path().into(), keep: 1, keep_for: None };
-    folder.rotate(&files[3], names[3], &store, &mut Vec::new())?;
-    assert_eq!(files.map(|file| file.exists()), [false, true, true, true]);
+    folder.rotate(&files[6], names[6], &store, &mut Vec::new())?;
+    assert_eq!(files.map(|file| file.exists()), [false, true, true, false, true, true, true]);
     Ok(())
 }
