@@ -30,7 +30,7 @@ common in a rack's outage. So the node sits out only if a read failed, and not i
 ## When voters differ
 
 A voter that would resume says so by the kind of its answer, and the proof is waived only if all do. Such a voter does not sit out, so its mark counts for nothing here.
-One case is left: a voter that acted under `resume` within W of a clean start, lost power, and is then started under `report`. Its mark is believed. Closing that would take a second kind of mark.
+At first a mark was judged by its voter's present setting, which [lost writes when that changed](bugs/l2880-a-change-of-setting-let-a-mark-hide-a-loss.md). So there is a second kind of mark.
 
 The rule begins at version 5. With a prototype that did not wait for that, three old members and two new ones went on unreported.
 
@@ -45,7 +45,7 @@ A new era compacts everything, and an honest blackout would then cancel every wa
 
 That alone would bring back [K13](bugs/k13-a-deposed-leader-has-the-same-revisions.md): the kept entries that few disks have may be a deposed leader's, with the revisions of the vanished writes.
 To begin an era whenever there are such entries would compact after many busy blackouts, since a leader syncs each batch before it sends it. So an entry before the gap puts just those revisions in doubt.
-It counts one revision for each entry, and so may cover a few too many. The voters remember the count only in memory. If the new leader has restarted since it was told, it leaves a plain gap.
+It counts one revision for each entry, and so may cover a few too many. The voters [save the count](bugs/w2404-a-restart-during-recover-forgets-the-doubt.md) before they go on.
 
 We had thought that to do just what `resume` does needed nothing more. But a recovery also promises things of [receipts](bugs/w2402-a-vanished-records-receipt-was-accepted.md)
 and [backups](bugs/l2403-a-backup-of-vanished-writes-was-rotated-out.md), which a test found broken within minutes.

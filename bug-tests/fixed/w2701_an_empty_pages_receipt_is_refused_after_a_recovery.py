@@ -1,7 +1,6 @@
 """After a recovery, a reader at the end of the log gets an empty page, and keeps its `last`. That entry is trimmed.
 
-What happens: an append after that receipt is refused, as if the recovery might have given the entry up.
-What should: it is taken, since the entry is later than the recovery.
+An append after that receipt used to be refused, as if the recovery might have given the entry up.
 """
 
 from plumbing import Cluster, b64, caulk, endpoints, judge, until

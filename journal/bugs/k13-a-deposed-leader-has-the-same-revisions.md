@@ -3,7 +3,7 @@
 **Status: fixed.** Usual seed 1370 of the simulator found it, when [L81](l81-an-image-whose-log-is-gone.md) gave that seed other dice.
 
 **Fix.** From version 5 [the blackout is reported](../proof-after-a-blackout.md). If a person then goes on, the old leader's writes are kept with their revisions, since they may have been acknowledged.
-But those revisions are put in doubt, so a client that names one is told "compacted", but for [W2404](w2404-a-restart-during-recover-forgets-the-doubt.md). A guard that compares a key's revision can still be fooled, if the kept write and the vanished one
+But those revisions are put in doubt, so a client that names one is told "compacted". A guard that compares a key's revision can still be fooled, if the kept write and the vanished one
 changed the same key at the same revision. Under `--after-blackout resume` all is as the rest of this page describes.
 
 **How it shows.** It takes [K1](k01-every-disk-drops-a-write.md) within W of an election. A leader is cut off, with writes that it cannot commit. The others elect another, acknowledge writes, lose power, and all drop both the election and those writes.

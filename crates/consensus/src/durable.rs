@@ -55,7 +55,7 @@ pub struct Metadata {
     /// record brings no write back, so it must hide no loss. From version 3, this follows `outlived`.
     #[serde(skip)]
     pub is_blamed: bool,
-    /// R9: how much longer things must age before anything is deleted on their strength. From version 5, this comes last.
+    /// R9: how much longer things must age before anything is deleted on their strength. From version 5, this follows the incarnations.
     #[serde(skip)]
     pub waits: Waits,
 }
@@ -135,7 +135,7 @@ pub struct MemoFile {
     /// The node has a leader, or had one when an earlier process ended and none since. From version 3, this follows the record.
     #[serde(skip)]
     pub is_led: bool,
-    /// R5: the node was proven on a waiver, and still owes the witness's check. From version 4, this comes last, and only if it is set.
+    /// R5: the node was proven on a waiver, and still owes the witness's check. From version 4, this follows the incarnations, if it is set or more follows.
     #[serde(skip)]
     pub owes_check: bool,
 }
@@ -176,8 +176,9 @@ pub struct Found {
     pub term_may_be_old: bool,
     /// A copy of the metadata that was not read may be newer than those that were. A power loss could bring it back readable.
     pub may_hide_a_copy: bool,
-    /// The read of such a copy failed. Any other was read, and was damaged.
-    pub has_unreadable_copy: bool,
+    /// The read of such a copy failed, and the version has binding marks. A copy that was twice read as damaged does not count: a rack's
+    /// outage often leaves those, and its return must not wait for them.
+    pub may_hide_a_binding_mark: bool,
     /// Metadata that could not be read is kept, to be taken back. The save of a target removes it.
     pub has_unread_metadata: bool,
     /// The entries that are intact, as far as the boot has checked.

@@ -189,7 +189,7 @@ pub enum Reply {
     /// Since version 5: as `TailOnSafeDisk`, and its [`Tail::directory`].
     TailOfDirectory(Box<Tail>, crate::PastRuns, bool, crate::MovingGates, DirectoryId),
     /// Since version 5: as `AnswerWithStamps`, and its [`Answer::stance`].
-    AnswerWithStance(Box<Answer>, AgedLogs, Option<TermIndex>, Box<crate::AckStamps>, Testimony, Stance),
+    AnswerWithStance(Box<Answer>, AgedLogs, Option<TermIndex>, Box<crate::AckStamps>, Testimony, Box<Stance>),
     /// Since version 5: an acknowledgement, and its [`Ack::may_lack_up_to`].
     AckWithHoles(Box<Ack>, Offset),
 }
@@ -244,7 +244,7 @@ impl From<Answer> for Reply {
         let (stamps, testimony) = (Box::new(std::mem::take(&mut answer.stamps)), answer.testimony);
         match std::mem::take(&mut answer.aged_logs) {
             logs if answer.stance != Stance::default() => {
-                let stance = answer.stance;
+                let stance = Box::new(std::mem::take(&mut answer.stance));
                 Reply::AnswerWithStance(Box::new(answer), logs, last_saved, stamps, testimony, stance)
             }
             logs if !stamps.is_empty() || testimony != Testimony::default() => {

@@ -1,6 +1,6 @@
 //! R5: what a node tells a survey of its own disk, and of how it met an outage.
 
-use crate::TermIndex;
+use crate::{Resumptions, TermIndex};
 use serde::{Deserialize, Serialize};
 
 /// The default says nothing either way.
@@ -17,12 +17,16 @@ pub struct Testimony {
 }
 
 /// Since version 5: what it adds to that, for row 4c.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stance {
     /// See [`crate::rules::Rules::waives_proof`].
     pub waives_proof: bool,
     /// Its process has made this directory, and has never been proven on it. So the directory has promised nothing.
     pub is_unused: bool,
+    /// The doubts that it knows a person to have accepted (R10).
+    pub resumptions: Resumptions,
+    /// No power loss can take those.
+    pub have_aged: bool,
 }
 
 /// What a machine has on record of a node's disk.

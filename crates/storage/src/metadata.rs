@@ -145,7 +145,9 @@ pub fn read_file(disk: &dyn Disk, file: &dyn File, copy: usize) -> io::Result<Op
     (stored.metadata.reported, stored.metadata.outlived) = (reported, outlived);
     let (later, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
     (stored.metadata.is_blamed, stored.metadata.hard_state.incarnations) = later;
-    stored.metadata.waits = postcard::from_bytes(rest).unwrap_or_default();
+    let (waits, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
+    stored.metadata.waits = waits;
+    stored.metadata.hard_state.resumptions = postcard::from_bytes(rest).unwrap_or_default();
     let copied = !file.origin()?.may_be(stored.origin) || subvolume::is_elsewhere(disk, stored.directory)?;
     Ok(Some(Copy { number: copy, version, stored, copied, overlong: false, length: bytes.len() as u64 }))
 }
@@ -213,7 +215,7 @@ impl Summary {
 }
 
 /// A last field, which takes no bytes unless it is wanted.
-struct OnlyIf<T>(bool, T);
+pub(crate) struct OnlyIf<T>(pub bool, pub T);
 
 impl<T: Serialize> Serialize for OnlyIf<T> {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
@@ -412,7 +414,8 @@ impl Writer {
         let Metadata { hard_state, passed_on, reported, outlived, is_blamed, .. } = &self.stored.metadata;
         let later = (outlived, is_blamed, &hard_state.incarnations);
         let waits = OnlyIf(self.version >= Version::FIFTH, &self.stored.metadata.waits);
-        (&self.stored, &hard_state.aged_logs, passed_on, reported, later, waits)
+        let resumptions = OnlyIf(!hard_state.resumptions.is_empty(), &hard_state.resumptions);
+        (&self.stored, &hard_state.aged_logs, passed_on, reported, later, waits, resumptions)
     }
 
     fn write(&mut self, disk: &dyn Disk, copy: usize) -> Result<(), Failure> {

@@ -98,7 +98,7 @@ impl UnreadMetadata {
             newest.metadata.synced_to_may_be_old = true;
         }
         if may_hide_a_copy {
-            newest.metadata.hard_state.records.allow_for_a_hidden_mark();
+            newest.metadata.hard_state.records.allow_for_a_hidden_mark(version >= Version::FIFTH);
         }
         let is_of_last_run = |name: &String| !name.contains(RUN) || name.contains(&run_id(newest.run_id));
         self.0.iter().all(is_of_last_run).then_some(newest.metadata)

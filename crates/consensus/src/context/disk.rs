@@ -224,7 +224,7 @@ impl Context {
     /// R6: the mark is saved together with a `synced_to` that names the whole chain.
     pub fn leave_mark(&mut self) {
         self.retraction = None;
-        self.hard.leave_mark();
+        self.hard.leave_mark(self.rules.demands_proof(self.voters()));
     }
 
     pub fn restart_schedule(&mut self) {

@@ -16,6 +16,5 @@ pub(crate) use fence::Fence;
 pub use plan::{RecoveryPlan, next_era, plan_recovery};
 pub use report::MemberReport;
 pub(crate) use report::{Added, Doubts, Latest};
-pub use resumption::Resumption;
 pub use tails::KeeperHeard;
 pub(crate) use tails::Tails;

@@ -8,14 +8,14 @@
 
 use super::branches::{Branch, TERM_JUMP, Tree};
 use super::roll_call::call_roll;
-use super::{KeeperHeard, MemberReport, Resumption};
+use super::{KeeperHeard, MemberReport};
 use crate::answer::{Answer, lacking_everywhere};
 use crate::health::answers::{Answers, best_chain, distrust_images, highest_trim, who};
 use crate::health::drops::{caught_dropping, has_dropped_its_end};
 use crate::revision::first_of_era;
 use crate::{
     AckBound, Chain, Checkpoint, EntryId, EntryRange, EraRecord, ForcedRecovery, Holdings, Index,
-    Introduction, KeeperInfo, LeaderId, Member, MemberInfo, Members, Stage, Term,
+    Introduction, KeeperInfo, LeaderId, Member, MemberInfo, Members, Resumption, Stage, Term,
 };
 use std::collections::BTreeMap;
 

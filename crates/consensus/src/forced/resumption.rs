@@ -5,17 +5,7 @@
 //! under `--after-blackout resume`, so clients see a gap in the revisions and keep the history.
 
 use super::MemberReport;
-use crate::{EntryId, ForcedRecovery, Index, Introduction, Loss};
-use serde::{Deserialize, Serialize};
-
-/// What the voters are told.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Resumption {
-    /// Whatever was committed after this entry is given up.
-    pub end: EntryId,
-    /// So many entries up to there are on no majority. They may be a deposed leader's, whose successor's writes have vanished.
-    pub entries_in_doubt: u64,
-}
+use crate::{EntryId, ForcedRecovery, Index, Introduction, Loss, Resumption};
 
 impl Resumption {
     /// What can be done instead of `forced`, if that keeps all that anyone knows of. `None` unless mere doubts are all that stops

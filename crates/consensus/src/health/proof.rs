@@ -32,9 +32,9 @@ pub fn lacking(
     {
         return None;
     }
-    // One that waives the proof acts at once after a clean stop, so its mark may have come back.
+    // A node acts at once after any other mark, so that may have come back.
     let is_cleared = |it: &Answer| {
-        it.is_proven() || it.stance.is_unused || it.has_stopped_within(end) && !it.stance.waives_proof
+        it.is_proven() || it.stance.is_unused || it.has_stopped_within(end) && it.records.mark.binds()
     };
     let named = on_named_directories(configuration, answers);
     let cleared = who(answers, is_cleared).filter(|member| named.contains(member));

@@ -13,11 +13,29 @@ pub(crate) enum Mark {
     Stopped,
     /// It has promised more. Until this has aged, a power loss can bring `Stopped` back.
     Withdrawn,
+    /// Since version 5: as `Stopped`, and the node promises nothing while this could come back, whatever `--after-blackout` it next
+    /// starts with. Only this kind is proof by itself (R5, row 4c).
+    Binding,
+    /// Since version 5: until this has aged, a power loss can bring `Binding` back.
+    BindingWithdrawn,
 }
 
 impl Mark {
     pub fn withdrawn(self) -> Mark {
-        if self == Mark::None { Mark::None } else { Mark::Withdrawn }
+        match self {
+            Mark::None => Mark::None,
+            Mark::Stopped | Mark::Withdrawn => Mark::Withdrawn,
+            Mark::Binding | Mark::BindingWithdrawn => Mark::BindingWithdrawn,
+        }
+    }
+
+    pub fn is_a_stop(self) -> bool {
+        matches!(self, Mark::Stopped | Mark::Binding)
+    }
+
+    /// Whether a power loss could leave this disk with a binding mark.
+    pub fn binds(self) -> bool {
+        matches!(self, Mark::Binding | Mark::BindingWithdrawn)
     }
 }
 
@@ -25,13 +43,11 @@ impl Mark {
 pub(crate) struct MarkWriter {
     mark: Mark,
     ageing: Ageing,
-    /// See [`MarkWriter::is_presumed`].
-    is_presumed: bool,
 }
 
 impl MarkWriter {
     pub fn new(saved: Mark) -> MarkWriter {
-        MarkWriter { mark: saved, ageing: Ageing::default(), is_presumed: false }
+        MarkWriter { mark: saved, ageing: Ageing::default() }
     }
 
     pub fn get(&self) -> Mark {
@@ -47,30 +63,21 @@ impl MarkWriter {
         self.mark != Mark::None
     }
 
-    /// Whether that is so only if a copy of the metadata that was twice read as damaged is intact after all. A rack's outage often
-    /// leaves such copies, and its return must not wait for them.
-    pub fn is_presumed(&self) -> bool {
-        self.is_presumed
-    }
-
-    pub fn presume(&mut self) {
-        self.is_presumed = true;
-    }
-
     pub fn has_stopped(&self) -> bool {
-        self.mark == Mark::Stopped
+        self.mark.is_a_stop()
     }
 
-    pub fn leave(&mut self) {
-        *self = MarkWriter::new(Mark::Stopped);
+    /// A binding mark that could still come back must go on binding the next start.
+    pub fn leave(&mut self, binds: bool) {
+        *self = MarkWriter::new(if binds || self.mark.binds() { Mark::Binding } else { Mark::Stopped });
     }
 
     /// A promise is about to be made.
     #[must_use]
     pub fn withdraw(&mut self, now: Time) -> bool {
         let next = match self.mark {
-            Mark::Stopped => Mark::Withdrawn,
-            Mark::Withdrawn if self.ageing.is_done(now) => Mark::None,
+            Mark::Stopped | Mark::Binding => self.mark.withdrawn(),
+            Mark::Withdrawn | Mark::BindingWithdrawn if self.ageing.is_done(now) => Mark::None,
             _ => return false,
         };
         *self = MarkWriter::new(next);

@@ -42,6 +42,12 @@ impl Replica {
         eras
     }
 
+    /// Whether the trimmed entry of `receipt` is known to have outlasted every forced recovery, by those [`Self::eras`].
+    pub fn has_kept_trimmed(&self, receipt: crate::Receipt, store: Option<&caulk_kv::Store>) -> bool {
+        let eras = self.eras(store);
+        self.era() == Era::default() && eras.is_empty() || receipt.has_outlasted(&eras)
+    }
+
     /// The cluster has reported a loss, or this node has found that its history is not the cluster's.
     pub fn is_lost(&self) -> bool {
         self.door.is_outdated
@@ -263,9 +269,9 @@ impl Replica {
         self.with_open(|open, context| open.propose(context, draft))?
     }
 
-    /// See [`Consensus::resumption`].
-    pub fn resumption(&self, leaps: u32) -> Option<caulk_consensus::Resumption> {
-        self.consensus()?.resumption(leaps)
+    /// See [`Consensus::accepted_doubt`].
+    pub fn accepted_doubt(&self, leaps: u32) -> Option<(caulk_consensus::Index, u64)> {
+        self.consensus()?.accepted_doubt(leaps)
     }
 
     /// See [`Consensus::age_next_entry`].

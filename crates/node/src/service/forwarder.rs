@@ -87,6 +87,10 @@ pub(super) enum WireReply {
     Checked(Verdict),
     Members(Arc<Configuration>),
     RedoPage(Box<crate::redo::RedoPage>),
+    /// Since version 5, in place of `Checked(Trimmed)`. Only a state that has reached the check's read index knows of every recovery.
+    Trimmed {
+        has_outlasted_recoveries: bool,
+    },
 }
 
 impl From<WireReply> for Reply {
@@ -98,6 +102,7 @@ impl From<WireReply> for Reply {
                 Reply::Records { records, next, last, more, lost }
             }
             WireReply::Checked(verdict) => Reply::Checked(verdict),
+            WireReply::Trimmed { .. } => Reply::Checked(Verdict::Trimmed),
             WireReply::Members(configuration) => Reply::Members(configuration),
             WireReply::RedoPage(page) => Reply::RedoPage(page),
         }

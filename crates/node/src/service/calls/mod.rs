@@ -26,7 +26,6 @@ use super::forwarder::{CallId, ForwardRequest, ForwardResponse, UNASKED, WireRep
 use super::lost_revisions::Evidence;
 use super::write_request::WriteRequest;
 use crate::api::{ClientAddress, Error, Reply, Request, RequestId, Verdict};
-use crate::log::Era;
 use call::{Call, Stage};
 use caulk_consensus::{LeaderId, Member, PerMember, Time};
 use caulk_kv::{Credential, Outcome};
@@ -411,17 +410,19 @@ impl Calls {
     }
 
     fn finish(&mut self, number: u64, mut result: Result<WireReply, Error>, cx: &mut Context) {
-        if let Ok(WireReply::Checked(verdict)) = result
+        if let Ok(checked @ (WireReply::Checked(_) | WireReply::Trimmed { .. })) = &result
             && let Some(call) = self.calls.get_mut(&number)
+            && let Request::Check(receipt) = *call.request
             && let Some(append) = call.take_append()
         {
-            let eras = cx.replica.eras(cx.applier.state().map(|state| &state.store));
-            let is_kept = cx.replica.era() == Era::default() && eras.is_empty()
-                || matches!(*call.request, Request::Check(receipt) if receipt.has_outlasted(&eras));
-            result = match verdict {
-                Verdict::Contradicted => Err(Error::Contradicted),
-                Verdict::Trimmed if !is_kept => Err(Error::MayBeGivenUp),
-                Verdict::InHistory | Verdict::Trimmed => {
+            result = match checked {
+                WireReply::Checked(Verdict::Contradicted) => Err(Error::Contradicted),
+                WireReply::Trimmed { has_outlasted_recoveries: false } => Err(Error::MayBeGivenUp),
+                // Before version 5 every recovery begins an era, which this node knows of without a state.
+                WireReply::Checked(Verdict::Trimmed) if !cx.replica.has_kept_trimmed(receipt, None) => {
+                    Err(Error::MayBeGivenUp)
+                }
+                _ => {
                     call.request = append;
                     return self.try_again(number, cx);
                 }

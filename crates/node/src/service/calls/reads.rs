@@ -22,10 +22,10 @@ use super::peer_answers::{PeerAnswers, large_size};
 use super::tail_pages::{Place, TailPage, TailPages};
 use super::turns::Turns;
 use super::{Call, Caller, Calls, Stage};
-use crate::api::{Error, Origin, Reply, Request, Snapshot};
+use crate::api::{Error, Origin, Receipt, Reply, Request, Snapshot, Verdict};
 use crate::job::Priority;
 use crate::redo::RedoPage;
-use caulk_consensus::{Index, Time};
+use caulk_consensus::{Index, Time, Version};
 use caulk_kv::{Absent, AuthQuery, Command, Cost, Meter};
 use caulk_storage::ReadError;
 use std::collections::{BTreeMap, VecDeque};
@@ -406,9 +406,10 @@ impl Calls {
                     return self.block(number, cx);
                 }
                 let next = from.max(Index(state.at.index.0 + 1));
-                let (records, last) = (Vec::new(), (next > from).then(|| state.at.into()));
+                let last = (next > from).then(|| Receipt::of(state.at, &cx.replica.eras(Some(&state.store))));
+                let records = Vec::new();
                 let page = Ok(WireReply::Records { records, next, last, more: false, lost: None });
-                match after.filter(|&after| after != state.at.into()) {
+                match after.filter(|after| !after.is_of(state.at.into())) {
                     None => self.finish(number, page, cx),
                     after => {
                         self.read_history(number, from, move |log| Ok(log.follows(after)?.and(page)), cx)
@@ -424,12 +425,15 @@ impl Calls {
                 self.read_history(number, from, move |log| log.records(from, after, limit, drop), cx)
             }
             Request::Check(receipt) => {
-                self.read_history(
-                    number,
-                    receipt.index,
-                    move |log| Ok(Ok(WireReply::Checked(log.check(receipt)?))),
-                    cx,
-                );
+                let trimmed = match cx.replica.version() >= Version::FIFTH {
+                    true => WireReply::Trimmed {
+                        has_outlasted_recoveries: cx.replica.has_kept_trimmed(receipt, Some(&state.store)),
+                    },
+                    false => WireReply::Checked(Verdict::Trimmed),
+                };
+                let reply =
+                    |verdict| if verdict == Verdict::Trimmed { trimmed } else { WireReply::Checked(verdict) };
+                self.read_history(number, receipt.index, move |log| Ok(Ok(reply(log.check(receipt)?))), cx);
             }
             // A node that has opened its disk again knows of less that is committed than its state has.
             Request::ListMembers => match cx.replica.committed_configuration() {

@@ -15,8 +15,8 @@ use super::{IO_UNITS_PER_BATCH, QueuedWrite};
 use crate::api::{Error, Receipt, Request};
 use crate::veil::veil;
 use caulk_consensus::{
-    Configuration, EntryId, Hash, Index, LeaderId, Resumption, Time, Version, gap_depends_on_the_clock,
-    gap_end, leaps_in_doubt,
+    Configuration, EntryId, Hash, Index, LeaderId, Time, Version, gap_depends_on_the_clock, gap_end,
+    leaps_in_doubt,
 };
 use caulk_kv::{
     self as kv, Absent, Action, Command, Cost, Effects, ExecContext, Keys, LeaseId, Margin, Meter, NotRun,
@@ -266,11 +266,10 @@ impl BatchBuilder {
             // R5: so a restored log that nobody has added to proves that no write was acknowledged, whatever the clock said.
             let is_first = kept == self.speculative.history_began();
             self.must_age = is_first || gap_depends_on_the_clock(kept.0.cast_unsigned());
-            if let Some(Resumption { end, entries_in_doubt }) = cx.replica.resumption(leaps) {
-                let (LeaderId { term, nonce }, kept_to) =
-                    (self.leader_id(), end.index.0.saturating_sub(entries_in_doubt));
+            if let Some((Index(kept_to), in_doubt)) = cx.replica.accepted_doubt(leaps) {
+                let LeaderId { term, nonce } = self.leader_id();
                 let resumed = caulk_kv::Resumed { term: term.0, nonce: nonce as u32, kept_to };
-                let effects = self.speculative.resume(resumed, entries_in_doubt, self.exec_context());
+                let effects = self.speculative.resume(resumed, in_doubt, self.exec_context());
                 self.push(effects);
             }
             let end = after_gap(kept, leaps, cx);
