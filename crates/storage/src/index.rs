@@ -3,6 +3,9 @@
 //! A file is a list of *sections*, each of which describes the state after one entry. A section is a list of *frames*, each an envelope
 //! around one chunk. Every frame names the hash of the one before. So whatever happens to a file, what can be read of it is a list of
 //! sections that was once written, and damage only makes that shorter. Nothing here is ever repaired, or reported as damage.
+//!
+//! Each file has a *twin* with the same bytes, and a frame is taken from whichever has it. Otherwise one flipped bit would make a start
+//! read a checkpoint and all the log after it, which is up to a hundred times as much (journal/the-first-seconds.md).
 
 use crate::envelope::{self, Purpose};
 use crate::failure::{Failure, sync_file, sync_names};
@@ -14,6 +17,8 @@ use std::sync::Arc;
 
 /// The number is that of the layout. A program reads no other.
 const PREFIX: &str = "index-1-";
+/// Release 0.4 takes this for another layout, and so removes a twin and never reads it.
+const TWIN_PREFIX: &str = "index-101-";
 const ANY_PREFIX: &str = "index-";
 
 /// A node's index files. Any thread may use its own clone.
@@ -88,11 +93,24 @@ pub fn is_index(name: &str) -> bool {
     })
 }
 
+fn twin_of(name: &str) -> String {
+    name.replacen(PREFIX, TWIN_PREFIX, 1)
+}
+
 impl Indexes {
-    /// The names and sizes of the files, newest first.
+    /// The names and sizes of the files, newest first. A file and its twin count as one, even if either is missing.
     pub fn list(&self) -> Vec<(String, u64)> {
-        let files = self.disk.list().unwrap_or_default().into_iter().rev();
-        files.filter(|(name, _)| is_index(name) && name.starts_with(PREFIX)).collect()
+        let files = self.disk.list().unwrap_or_default().into_iter();
+        let mut files = Vec::from_iter(files.map(|(name, bytes)| (name.replacen(TWIN_PREFIX, PREFIX, 1), bytes)));
+        files.retain(|(name, _)| is_index(name) && name.starts_with(PREFIX));
+        files.sort_by(|one, other| other.cmp(one));
+        files.dedup_by(|one, other| one.0 == other.0);
+        files
+    }
+
+    /// Those of a file and its twin that can be opened.
+    fn open_both(&self, name: &str) -> Vec<Box<dyn File>> {
+        [name, &twin_of(name)].into_iter().filter_map(|name| self.disk.open(name).ok()).collect()
     }
 
     /// Begins a file with one section, under the name `temporary`, and gives it its own once that is durable.
@@ -104,13 +122,15 @@ impl Indexes {
         spend: &mut dyn FnMut(u64),
     ) -> Result<IndexEnd, Failure> {
         let start = IndexEnd::start(format!("{PREFIX}{:020}", label.at.index.0));
+        let twin = twin_of(&start.name);
         let write = || {
-            let end = self.write_section(&*self.disk.create(temporary)?, start, label, chunks, spend)?;
+            let files = [self.disk.create(temporary)?, self.disk.create(&twin)?];
+            let end = self.write_section(&files, start, label, chunks, spend)?;
             self.disk.rename(temporary, &end.name)?;
             sync_names(&*self.disk).map(|()| end)
         };
-        // If this fails too, the next boot removes it.
-        write().inspect_err(|_| _ = self.disk.remove(temporary))
+        // If this fails too, the next boot removes the one, and the next file the other.
+        write().inspect_err(|_| [temporary, &twin].into_iter().for_each(|name| _ = self.disk.remove(name)))
     }
 
     /// Adds a section. Whatever lay beyond `after` is given up.
@@ -121,12 +141,16 @@ impl Indexes {
         chunks: impl Iterator<Item = Vec<u8>>,
         spend: &mut dyn FnMut(u64),
     ) -> Result<IndexEnd, Failure> {
-        self.write_section(&*self.disk.open(&after.name)?, after, label, chunks, spend)
+        let files = self.open_both(&after.name);
+        if files.is_empty() {
+            return Err(Failure::Write(std::io::ErrorKind::NotFound.into()));
+        }
+        self.write_section(&files, after, label, chunks, spend)
     }
 
     fn write_section(
         &self,
-        file: &dyn File,
+        files: &[Box<dyn File>],
         mut end: IndexEnd,
         label: IndexLabel,
         chunks: impl Iterator<Item = Vec<u8>>,
@@ -137,11 +161,11 @@ impl Indexes {
             let frame =
                 (Frame { previous: end.hash, label, is_last: chunks.peek().is_none() }, Bytes::from(chunk));
             let frame = envelope::seal(Purpose::Index(self.cluster), &frame, self.disk.block_bytes());
-            spend(frame.len() as u64);
-            file.write(end.offset, &frame)?;
+            spend((files.len() * frame.len()) as u64);
+            files.iter().try_for_each(|file| file.write(end.offset, &frame))?;
             end.pass(&frame);
         }
-        sync_file(file).map(|()| end)
+        files.iter().try_for_each(|file| sync_file(&**file)).map(|()| end)
     }
 
     /// A file's sections, up to the first that is not whole, or whose label is not `wanted`.
@@ -151,12 +175,11 @@ impl Indexes {
         mut wanted: impl FnMut(&IndexLabel) -> bool,
         spend: &mut dyn FnMut(u64),
     ) -> Vec<IndexSection> {
-        let Ok(file) = self.disk.open(name) else { return Vec::new() };
-        let mut end = IndexEnd::start(name.into());
+        let (files, mut end) = (self.open_both(name), IndexEnd::start(name.into()));
         let next_section = || {
             let mut chunks = Vec::new();
             loop {
-                let (frame, chunk) = self.read_frame(&*file, &mut end, spend)?;
+                let (frame, chunk) = files.iter().find_map(|file| self.read_frame(&**file, &mut end, spend))?;
                 chunks.push(wanted(&frame.label).then_some(chunk)?);
                 if frame.is_last {
                     return Some(IndexSection { label: frame.label, chunks, end: end.clone() });
@@ -166,12 +189,14 @@ impl Indexes {
         std::iter::from_fn(next_section).collect()
     }
 
-    /// Whether a file can still be read as far as `written`.
+    /// Whether a file and its twin can each still be read as far as `written`.
     pub fn is_intact(&self, written: &IndexEnd, spend: &mut dyn FnMut(u64)) -> bool {
-        let Ok(file) = self.disk.open(&written.name) else { return false };
-        let mut end = IndexEnd::start(written.name.clone());
-        while end.offset < written.offset && self.read_frame(&*file, &mut end, spend).is_some() {}
-        end == *written
+        let is_whole = |file: &dyn File| {
+            let mut end = IndexEnd::start(written.name.clone());
+            while end.offset < written.offset && self.read_frame(file, &mut end, spend).is_some() {}
+            end == *written
+        };
+        self.open_both(&written.name).iter().map(|file| &**file).map(is_whole).eq([true, true])
     }
 
     /// The frame that follows `end`, which is moved past it, and its chunk.
@@ -197,7 +222,7 @@ impl Indexes {
     /// Removes every index file but those that these ends are in. This is slow.
     pub fn keep_only(&self, kept: &[IndexEnd]) {
         for (name, _) in self.disk.list().unwrap_or_default() {
-            if is_index(&name) && kept.iter().all(|end| end.name != name) {
+            if is_index(&name) && kept.iter().all(|end| end.name != name && twin_of(&end.name) != name) {
                 // What cannot be removed now is tried again with the next file.
                 _ = self.disk.remove(&name);
             }

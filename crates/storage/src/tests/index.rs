@@ -8,6 +8,7 @@ use caulk_consensus::{EntryId, Index};
 use std::sync::Arc;
 
 const NAME: &str = "index-1-00000000000000000001";
+const TWIN: &str = "index-101-00000000000000000001";
 
 fn label(index: u64) -> IndexLabel {
     IndexLabel {
@@ -42,14 +43,20 @@ fn read(indexes: &Indexes) -> Vec<u64> {
 }
 
 #[test]
-fn any_flip_cut_or_misplaced_block_ends_the_file_at_its_section() {
+fn any_flip_cut_or_misplaced_block_costs_nothing_unless_the_twin_has_it_too() {
     let (disk, indexes, ends) = three_sections();
     let whole = disk.state().files[NAME].clone();
     let check = |at: usize, harm: &dyn Fn(&mut Vec<u8>)| {
-        disk.change(NAME, |bytes| {
-            bytes.clone_from(&whole);
-            harm(bytes);
-        });
+        let harm_only = |names: &[&str]| {
+            [NAME, TWIN].iter().for_each(|name| disk.change(name, |bytes| bytes.clone_from(&whole)));
+            names.iter().for_each(|name| disk.change(name, harm));
+        };
+        for name in [NAME, TWIN] {
+            harm_only(&[name]);
+            assert_eq!(read(&indexes), [1, 2, 3], "at {at} of {name}");
+            assert_eq!(indexes.is_intact(&ends[2], &mut |_| {}), disk.state().files[name] == whole);
+        }
+        harm_only(&[NAME, TWIN]);
         let spared = ends.iter().filter(|end| end.bytes() <= at as u64).count();
         assert!(disk.state().files[NAME] == whole || read(&indexes) == [1, 2, 3][..spared], "at {at}");
     };
@@ -61,6 +68,19 @@ fn any_flip_cut_or_misplaced_block_ends_the_file_at_its_section() {
     let blocks = || (0..whole.len()).step_by(BLOCK as usize);
     for (from, to) in blocks().flat_map(|from| blocks().map(move |to| (from, to))) {
         check(to, &|bytes| bytes.copy_within(from..from + BLOCK as usize, to));
+    }
+}
+
+/// Release 0.4 wrote no twin.
+#[test]
+fn either_file_is_found_and_added_to_without_the_other() {
+    for missing in [NAME, TWIN] {
+        let (disk, indexes, ends) = three_sections();
+        disk.remove(missing).unwrap();
+        assert_eq!(indexes.list(), [(NAME.into(), ends[2].bytes())]);
+        let end = indexes.append(ends[2].clone(), label(4), chunks(4), &mut |_| {}).unwrap();
+        assert_eq!(read(&indexes), [1, 2, 3, 4]);
+        assert!(!indexes.is_intact(&end, &mut |_| {}));
     }
 }
 
@@ -85,5 +105,5 @@ fn only_index_files_are_removed() {
     assert_eq!(others.map(is_index), [true, false, false]);
     assert_eq!(indexes.list().len(), 1);
     indexes.keep_only(&ends);
-    assert!(disk.state().files.keys().eq([NAME, others[1], others[2]]));
+    assert!(disk.state().files.keys().eq([NAME, others[1], TWIN, others[2]]));
 }
