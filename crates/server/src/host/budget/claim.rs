@@ -7,7 +7,7 @@ use super::share::{Lease, Share};
 use crate::metrics::priority_class;
 use crate::pipeline;
 use caulk_node::{Pace, Priority, Read};
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::sleep;
@@ -32,12 +32,22 @@ const LOOK_FOR_TURN: Duration = Duration::from_millis(100);
 thread_local! {
     /// Of the background work that this thread is doing. The disk's wrapper knows nothing else of jobs.
     pub(super) static CLASS: Cell<Option<usize>> = const { Cell::new(None) };
+    /// Once one of these flags is set, that work has the priority beside it.
+    static RAISES: RefCell<Vec<(Arc<AtomicBool>, Priority)>> = const { RefCell::new(Vec::new()) };
+}
+
+fn highest_raise() -> Option<Priority> {
+    RAISES.with_borrow(|raises| raises.iter().filter(|(flag, _)| flag.load(Relaxed)).map(|it| it.1).min())
+}
+
+/// [`CLASS`], or the one that the job has been raised to since it last paid. A call may wait long for its place.
+pub(super) fn class_by_now() -> Option<usize> {
+    highest_raise().map_or(CLASS.get(), |priority| class_of(priority).min(CLASS.get()))
 }
 
 pub(super) struct Claim<'a> {
     budget: &'a Budget,
     priority: Priority,
-    raises: Vec<(Arc<AtomicBool>, Priority)>,
     pub give_up: Option<Instant>,
     working_since: Instant,
     pauses_left: Duration,
@@ -47,9 +57,9 @@ pub(super) struct Claim<'a> {
 impl Claim<'_> {
     /// Only a start's claim will `give_up`, and all that a start reads is urgent.
     pub fn new(budget: &Budget, priority: Priority, give_up: Option<Instant>) -> Claim<'_> {
-        let (raises, turn) = Default::default();
         let (working_since, pauses_left) = (Instant::now(), PAUSES_PER_JOB);
-        let claim = Claim { budget, priority, raises, give_up, working_since, pauses_left, turn };
+        let claim = Claim { budget, priority, give_up, working_since, pauses_left, turn: Cell::new(None) };
+        RAISES.take();
         claim.mark_thread();
         claim
     }
@@ -60,9 +70,7 @@ impl Claim<'_> {
 
     /// The priority that it has yet to change to.
     fn raised(&self) -> Option<Priority> {
-        let due =
-            self.raises.iter().filter(|(flag, priority)| *priority < self.priority && flag.load(Relaxed));
-        due.map(|&(_, priority)| priority).min()
+        highest_raise().filter(|&priority| priority < self.priority)
     }
 
     /// How much longer it will wait where it is.
@@ -99,6 +107,7 @@ impl Claim<'_> {
 impl Drop for Claim<'_> {
     fn drop(&mut self) {
         CLASS.set(None);
+        RAISES.take();
         if let Some((share, turn)) = self.budget.share.as_ref().zip(self.turn.get()) {
             share.with(|share| share.end_turn(turn));
         }
@@ -117,7 +126,7 @@ impl Pace for Claim<'_> {
     }
 
     fn raise_when(&mut self, flag: Arc<AtomicBool>, priority: Priority) {
-        self.raises.push((flag, priority));
+        RAISES.with_borrow_mut(|raises| raises.push((flag, priority)));
     }
 
     fn take_turn(&mut self, is_urgent: &AtomicBool) {

@@ -11,6 +11,7 @@ mod claim;
 mod ledger;
 #[cfg(test)]
 mod modelled_disk;
+mod precedence;
 pub(super) mod queues;
 mod schedule;
 mod share;
@@ -21,7 +22,7 @@ mod tests;
 use super::RunDir;
 use crate::metrics::{Metrics, ShareReading};
 use caulk_node::{Done, Job, Pace, Priority};
-use claim::{CLASS, Claim};
+use claim::{CLASS, Claim, class_by_now};
 use ledger::Ledger;
 use parking_lot::Mutex;
 use queues::STARTING;
@@ -134,15 +135,18 @@ impl Budget {
     /// Makes a `call` that reads or writes so many `bytes`, and tells it in pieces of what size. A background job's first waits for
     /// a place in flight.
     pub fn call<T>(&self, bytes: usize, call: impl FnOnce(usize) -> T) -> T {
-        let (Some(share), Some(class), SMALL_CALL_BYTES..) = (&self.share, CLASS.get(), bytes) else {
+        let (Some(share), Some(_), SMALL_CALL_BYTES..) = (&self.share, CLASS.get(), bytes) else {
             return call(usize::MAX);
         };
         let latest = self.starting_until.lock().unwrap_or_else(|| Instant::now() + LONGEST_LEASE);
         let began = Instant::now();
         let place = loop {
+            let Some(class) = class_by_now() else { return call(PIECE_BYTES) };
             match share.with(|share| share.begin_call(class, bytes, Some(self.cap).filter(|&cap| cap > 0))) {
                 Some(Some(place)) => break place,
-                Some(None) if Instant::now() < latest => sleep(LOOK_FOR_PLACE.max(began.elapsed() / 4)),
+                Some(None) if Instant::now() < latest => {
+                    sleep((began.elapsed() / 4).clamp(LOOK_FOR_PLACE, ledger::RAISE_WITHIN))
+                }
                 _ => return call(PIECE_BYTES),
             }
         };

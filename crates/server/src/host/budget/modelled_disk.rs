@@ -4,7 +4,7 @@
 //! that its clients have sent meanwhile. Each job always wants another megabyte.
 
 use super::ledger::Shared;
-use super::queues::{QueuePosition, class_of};
+use super::queues::{QueuePosition, STARTING, class_of};
 use super::share::{Place, Share, TURNS};
 use super::steering::{PIECE_BYTES, Syncs};
 use caulk_node::Priority;
@@ -242,6 +242,35 @@ fn what_a_first_write_waits_for_goes_first_even_if_no_log_is_written() {
         let seen = machine.run(2);
         assert!(seen.rates[1] * 10 >= (500 - load) * 8 && seen.rates[0] < 50, "{seen:?}");
     }
+}
+
+/// By its rank in the queues alone, it would get a part of the disk like that of any other job.
+#[test]
+fn one_job_that_is_awaited_is_not_crowded_out_by_many_that_are_not() {
+    let loading = Priority::Loading { behind_bytes: 100 << 20 };
+    for (priority, micros, load) in [(loading, 100, 0), (loading, 1000, 100), (Priority::Room, 1000, 100)] {
+        let mut alone = Machine::new(600, Duration::from_micros(micros), load).with(1, priority);
+        let mut crowded = scrubbing(600, Duration::from_micros(micros), load).with(1, priority);
+        let [alone, crowded] = [&mut alone, &mut crowded].map(|machine| (machine.run(1), machine.run(2)).1);
+        assert!(2 * crowded.rates[1] >= alone.rates[0] * 9 / 10, "{alone:?}, but {crowded:?}");
+        assert!(crowded.rates[0] > 0, "{crowded:?}");
+    }
+}
+
+#[test]
+fn while_a_node_starts_the_others_load_and_scrub_one_call_at_a_time() {
+    let places = |share: &Share, priority| {
+        let mut share = share.clone();
+        std::iter::from_fn(|| share.begin_call(class_of(priority).unwrap(), UNIT, None)).count()
+    };
+    let mut share = Share::default();
+    share.note_syncs(Syncs { count: 1, bytes: 4096, time: 20 * MS });
+    let start = share.begin_call(STARTING, UNIT, None).unwrap();
+    share.end_call(start, UNIT, MS);
+    let kinds = [QUORUM, Priority::Repair, Priority::Room, Priority::Checkpoint, Priority::Scrub];
+    assert_eq!(kinds.map(|priority| places(&share, priority)), [48, 1, 24, 2, 1]);
+    share.advance(101 * MS);
+    assert_eq!(kinds.map(|priority| places(&share, priority)), [48, 24, 24, 24, 24]);
 }
 
 #[test]

@@ -18,8 +18,8 @@ pub(super) const REPAIR: usize = QUORUM + QUORUM_CLASSES;
 /// Followers that load their state are ranked by how far behind they are: under 16 MiB, and so on to 256 MiB and
 /// over. The first of these classes is that of repair, so that a follower that is only a little behind soon catches up.
 const FOLLOWER_CLASSES: usize = 6;
-const ROOM: usize = REPAIR + FOLLOWER_CLASSES;
-const CHECKPOINT: usize = ROOM + 1;
+pub(super) const ROOM: usize = REPAIR + FOLLOWER_CLASSES;
+pub(super) const CHECKPOINT: usize = ROOM + 1;
 pub(super) const SCRUB: usize = CHECKPOINT + 1;
 pub(in crate::host) const CLASSES: usize = SCRUB + 1;
 
@@ -42,7 +42,7 @@ fn rank(size: u64, ranks: usize) -> usize {
 }
 
 /// The percentage that a class gets whatever waits above it. Without checkpoints, logs would grow for ever.
-fn floor_percent(class: usize) -> u64 {
+pub(super) fn floor_percent(class: usize) -> u64 {
     match class {
         REPAIR | SCRUB => 5,
         CHECKPOINT => 12,

@@ -6,7 +6,8 @@
 //! A place in flight and a turn for a checkpoint are *leases*. One whose holder dies or is paused lapses by itself.
 
 use super::ledger::{LONGEST_SLEEP, Shared};
-use super::queues::{CLASSES, QueuePosition, Queues, REPAIR};
+use super::precedence::Precedence;
+use super::queues::{CLASSES, QueuePosition, Queues, REPAIR, floor_percent};
 use super::steering::{FIRST_RATE, LEAST_RATE, PIECE_BYTES, Steering, Syncs};
 use caulk_node::Time;
 use std::time::Duration;
@@ -17,7 +18,7 @@ const MOST_PLACES: usize = 24;
 /// The queues are served at the rate that fills this part of the places. With all of them full, jobs would race for one, in no order.
 const FILLED: f64 = 0.75;
 /// A place lapses after so many times what its call should take, within these bounds.
-const LEASE_PER_CALL: f64 = 8.0;
+const LEASE_PER_CALL: u32 = 8;
 const SHORTEST_LEASE: Duration = Duration::from_millis(100);
 pub(super) const LONGEST_LEASE: Duration = Duration::from_secs(2);
 /// So many checkpoints may be written at once. Each pauses between its steps, so one alone would leave most of a disk unused.
@@ -28,18 +29,9 @@ const TURN_LASTS: Duration = LONGEST_SLEEP.saturating_add(Duration::from_millis(
 /// A lease is known by when it lapses, in nanoseconds. Two that lapse together can stand for each other.
 pub(super) type Lease = u64;
 
-#[derive(Clone, Debug, Default, serde::Serialize, serde::Deserialize)]
-struct Leases(Vec<Lease>);
-
-impl Leases {
-    fn take(&mut self, limit: usize, lapses: Lease) -> Option<Lease> {
-        (self.0.len() < limit).then(|| self.0.push(lapses)).map(|()| lapses)
-    }
-
-    fn give_back(&mut self, lease: Lease) {
-        if let Some(found) = self.0.iter().position(|&it| it == lease) {
-            self.0.swap_remove(found);
-        }
+fn give_back<T: PartialEq>(leases: &mut Vec<T>, lease: T) {
+    if let Some(found) = leases.iter().position(|it| *it == lease) {
+        leases.swap_remove(found);
     }
 }
 
@@ -47,6 +39,7 @@ impl Leases {
 #[derive(Clone, Copy)]
 pub(super) struct Place {
     lease: Lease,
+    class: usize,
     pub piece_bytes: usize,
 }
 
@@ -56,8 +49,10 @@ pub(super) struct Share {
     at: u64,
     queues: Queues,
     steering: Steering,
-    in_flight: Leases,
-    turns: Leases,
+    /// The calls in flight, each with its class.
+    in_flight: Vec<(Lease, usize)>,
+    precedence: Precedence,
+    turns: Vec<Lease>,
 }
 
 fn is_urgent(class: usize) -> bool {
@@ -65,14 +60,15 @@ fn is_urgent(class: usize) -> bool {
 }
 
 impl Shared for Share {
-    const FILE_NAME: &str = "share-1";
-    const FILE_BYTES: usize = 1280;
+    const FILE_NAME: &str = "share-2";
+    const FILE_BYTES: usize = 1408;
 
     fn adds_up(&self) -> bool {
         self.queues.adds_up()
             && self.steering.adds_up()
-            && self.in_flight.0.len() <= 2 * MOST_PLACES
-            && self.turns.0.len() <= TURNS
+            && self.precedence.adds_up()
+            && self.in_flight.len() <= 2 * MOST_PLACES
+            && self.turns.len() <= TURNS
     }
 
     fn queues(&self) -> &Queues {
@@ -87,9 +83,10 @@ impl Shared for Share {
     fn advance(&mut self, now: Time) {
         let now = now.as_nanos() as u64;
         let passed = now.saturating_sub(std::mem::replace(&mut self.at, now)) as f64 / 1e9;
-        for Leases(leases) in [&mut self.in_flight, &mut self.turns] {
-            leases.retain(|&lapses| (now + 1..=now + TURN_LASTS.as_nanos() as u64).contains(&lapses));
-        }
+        let lasts = |lapses: &Lease| (now + 1..=now + TURN_LASTS.as_nanos() as u64).contains(lapses);
+        self.in_flight.retain(|(lapses, _)| lasts(lapses));
+        self.turns.retain(lasts);
+        self.precedence.advance(Duration::from_secs_f64(passed));
         let [most, spare] = [0, REPAIR].map(|class| (self.rate(class) * passed) as u64);
         let mut other = self.queues.serve_floors(REPAIR..CLASSES, spare, spare);
         let mut urgent = self.queues.serve_floors(0..REPAIR, most, most.saturating_sub(other));
@@ -136,16 +133,29 @@ impl Share {
         let steering = &self.steering;
         let piece_bytes = if steering.are_clients_writing() { PIECE_BYTES } else { usize::MAX };
         let expected = steering.speed_of_a_call().map_or(0.0, |speed| bytes as f64 / speed);
-        let lasts = Duration::try_from_secs_f64(LEASE_PER_CALL * expected).unwrap_or(LONGEST_LEASE);
-        let lapses = self.at + lasts.clamp(SHORTEST_LEASE, LONGEST_LEASE).as_nanos() as u64;
+        let expected = Duration::try_from_secs_f64(expected).unwrap_or(LONGEST_LEASE).min(LONGEST_LEASE);
+        if !self.has_place(class, self.places(class, cap.map_or(f64::MAX, |cap| cap as f64))) {
+            self.precedence.note(class, expected);
+            return None;
+        }
         let lease =
-            self.in_flight.take(self.places(class, cap.map_or(f64::MAX, |cap| cap as f64)), lapses)?;
-        Some(Place { lease, piece_bytes })
+            self.at + (expected * LEASE_PER_CALL).clamp(SHORTEST_LEASE, LONGEST_LEASE).as_nanos() as u64;
+        self.in_flight.push((lease, class));
+        Some(Place { lease, class, piece_bytes })
+    }
+
+    /// A class that is outranked keeps its floor of the `places`, and at least one.
+    fn has_place(&self, class: usize, places: usize) -> bool {
+        let classes = self.in_flight.iter().map(|&(_, class)| class);
+        let own = classes.clone().filter(|&other| other == class).count();
+        let is_within_floor = own < (places * floor_percent(class) as usize / 100).max(1);
+        self.in_flight.len() < places && (is_within_floor || !self.precedence.outranks(class, classes))
     }
 
     /// The call took so much `time` for its `bytes`.
     pub fn end_call(&mut self, place: Place, bytes: usize, time: Duration) {
-        self.in_flight.give_back(place.lease);
+        give_back(&mut self.in_flight, (place.lease, place.class));
+        self.precedence.note(place.class, time.min(LONGEST_LEASE));
         self.steering.note_call(bytes, time.min(LONGEST_LEASE));
     }
 
@@ -161,10 +171,11 @@ impl Share {
     }
 
     pub fn end_turn(&mut self, turn: Lease) {
-        self.turns.give_back(turn);
+        give_back(&mut self.turns, turn);
     }
 
     fn take_turn(&mut self) -> Option<Lease> {
-        self.turns.take(TURNS, self.at + TURN_LASTS.as_nanos() as u64)
+        let lapses = self.at + TURN_LASTS.as_nanos() as u64;
+        (self.turns.len() < TURNS).then(|| self.turns.push(lapses)).map(|()| lapses)
     }
 }

@@ -76,11 +76,25 @@ fn a_job_that_is_raised_while_it_waits_goes_on() {
     claim.raise_when(flag.clone(), Priority::Client);
     claim.spend(60_000);
     std::thread::scope(|scope| {
-        scope.spawn(|| claim.spend(1));
-        sleep(2 * RAISE_WITHIN);
-        flag.store(true, Relaxed);
+        scope.spawn(|| {
+            sleep(2 * RAISE_WITHIN);
+            flag.store(true, Relaxed);
+        });
+        claim.spend(1);
     });
     assert!(began.elapsed() < Duration::from_secs(50));
+}
+
+#[test]
+fn a_call_whose_job_has_been_raised_waits_for_no_place() {
+    let folder = tempfile::tempdir().unwrap();
+    let budget = Budget::new(RunDir::open(Some(folder.path())).unwrap(), None, Arc::default());
+    let (mut claim, flag) = (budget.claim(Priority::Scrub), Arc::<AtomicBool>::default());
+    claim.raise_when(flag.clone(), Priority::Client);
+    let piece_bytes = || budget.call(1 << 20, |piece_bytes| piece_bytes);
+    assert_eq!(piece_bytes(), usize::MAX, "it has a place, on an idle machine");
+    flag.store(true, Relaxed);
+    assert_eq!(piece_bytes(), PIECE_BYTES);
 }
 
 #[test]
