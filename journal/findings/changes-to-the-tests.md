@@ -1238,6 +1238,13 @@ Seed 1101 of `usual`, without keepers, said that n3 served without an entry that
 skip such an entry if its memo lacks it. But it asked that at every step, by where the log ended, and n3 jumped far past the entry before it served. It now asks once, at the first step after the damage.
 An entry that is ruined again is judged afresh. No excuse for a lost write changes.
 
+## After the index got a twin, and jumps took the stock along
+
+- `any_flip_cut_or_misplaced_block_ends_the_file_at_its_section` now deals each harm to both files, and demands the same of that. It also deals it to each alone, and then demands that nothing is lost.
+- In `a_fetched_checkpoint_gets_the_space_of_the_files_that_wait`, n2 now writes to a recycled segment after its jump, where it had made a new one. The script still demands that files wait, and then that none do.
+- `a_job_that_is_raised_while_it_waits_goes_on` now waits on the thread that made the claim, and sets the flag on another. A claim belongs to its thread.
+- The oracle reads from a segment's name which fill it has. It shares no code with the storage for that.
+
 ## The half-upgraded cluster's blackout
 
 `a_cluster_that_is_half_upgraded_returns_from_outages` ends with a power loss of all five. From version 5 the default reports that, so from there the story runs under `--after-blackout resume`, with the same demands.

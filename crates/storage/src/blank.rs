@@ -26,9 +26,16 @@ pub struct Blank {
     pub block_bytes: u64,
     /// If the segment is recycled: by how much the offsets of its earlier use were lower. Never zero.
     pub recycled_after: Option<u64>,
+    /// Each offset has the fill of the one that is so much higher. The sum wraps around.
+    pub fill_shift: u64,
 }
 
 impl Blank {
+    /// Sets `bytes` to the fill that belongs at `offset`.
+    pub fn fill(self, offset: Offset, bytes: &mut [u8]) {
+        self.cluster.fill(offset.wrapping_add(self.fill_shift), bytes);
+    }
+
     /// Whether some of `span` was never written, so that the write which should have covered it did not finish.
     pub fn shows_in(self, span: Range<Offset>, bytes: &[u8]) -> bool {
         self.words_of_fill(&span, bytes).any(|is_fill| is_fill) || self.has_old_header(span, bytes)
@@ -59,7 +66,10 @@ impl Blank {
 
     fn words_of_fill(self, span: &Range<Offset>, bytes: &[u8]) -> impl Iterator<Item = bool> {
         debug_assert!(span.end <= (span.start + 1).next_multiple_of(self.block_bytes));
-        self.cluster.words_of_fill(span.start, &bytes[..(span.end - span.start) as usize])
+        self.cluster.words_of_fill(
+            span.start.wrapping_add(self.fill_shift),
+            &bytes[..(span.end - span.start) as usize],
+        )
     }
 }
 

@@ -135,9 +135,14 @@ impl HeaderMaps {
     }
 
     /// Takes over the maps of an earlier run, as far as they are of entries that are `held`.
-    pub fn adopt(&mut self, saved: SavedMaps, held: &Holdings) {
+    ///
+    /// Trimmed segments wait some seconds to be deleted, and are the first to be recycled. Their entries are no longer held. But all the
+    /// maps of one save are of one history, so a later one vouches for them.
+    pub fn adopt(&mut self, saved: SavedMaps, held: &Holdings, trim: Offset) {
         (self.sequence, self.has_adopted) = (saved.sequence + 1, true);
-        for map in saved.maps.into_iter().filter(|map| map.is_of(held)) {
+        let vouched_to =
+            saved.maps.iter().rfind(|map| map.is_of(held)).map_or(0, |map| map.span.start.min(trim));
+        for map in saved.maps.into_iter().filter(|map| map.span.start < vouched_to || map.is_of(held)) {
             self.maps.entry(map.span.end).or_insert(map);
         }
     }

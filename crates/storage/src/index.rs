@@ -101,7 +101,8 @@ impl Indexes {
     /// The names and sizes of the files, newest first. A file and its twin count as one, even if either is missing.
     pub fn list(&self) -> Vec<(String, u64)> {
         let files = self.disk.list().unwrap_or_default().into_iter();
-        let mut files = Vec::from_iter(files.map(|(name, bytes)| (name.replacen(TWIN_PREFIX, PREFIX, 1), bytes)));
+        let mut files =
+            Vec::from_iter(files.map(|(name, bytes)| (name.replacen(TWIN_PREFIX, PREFIX, 1), bytes)));
         files.retain(|(name, _)| is_index(name) && name.starts_with(PREFIX));
         files.sort_by(|one, other| other.cmp(one));
         files.dedup_by(|one, other| one.0 == other.0);
@@ -179,7 +180,8 @@ impl Indexes {
         let next_section = || {
             let mut chunks = Vec::new();
             loop {
-                let (frame, chunk) = files.iter().find_map(|file| self.read_frame(&**file, &mut end, spend))?;
+                let (frame, chunk) =
+                    files.iter().find_map(|file| self.read_frame(&**file, &mut end, spend))?;
                 chunks.push(wanted(&frame.label).then_some(chunk)?);
                 if frame.is_last {
                     return Some(IndexSection { label: frame.label, chunks, end: end.clone() });

@@ -98,8 +98,8 @@ pub fn check(segments: &Segments, range: &EntryRange, span: Range<Offset>, findi
     }
 }
 
-/// Once the search beyond the listed entries has given up on one segment, it gives up so many times sooner on those that follow,
-/// unless they show something. A busy log has several that are yet to be used.
+/// Once the search beyond the listed entries has given up on one segment, it gives up so many times sooner on the next,
+/// unless that shows something, and so on down to one block. A busy log has up to twelve that are yet to be used.
 const GLANCES_PER_LOOK: u64 = 16;
 
 /// How much of the log a scan reads.
@@ -332,7 +332,7 @@ impl Scan {
             if at < segment.end.min(span.end) {
                 self.searched_to = self.searched_to.min(at);
                 blank_bytes =
-                    depth.blank_bytes.div_ceil(if span.end == segments.end() { GLANCES_PER_LOOK } else { 1 });
+                    blank_bytes.div_ceil(if span.end == segments.end() { GLANCES_PER_LOOK } else { 1 });
             }
         }
     }

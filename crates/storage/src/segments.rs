@@ -1,9 +1,11 @@
 //! The log's bytes as one address space, which is cut into files called segments.
 //!
 //! A segment has no header that could be damaged. Its name says which cluster and which directory it is of, and which of
-//! the log's bytes it holds. If its file is recycled, the name also says which it held before.
+//! the log's bytes it holds. If its file is recycled, the name also says which it held before. And if it has the fill of another
+//! place, the name says which.
 
 use crate::blank::Blank;
+use crate::cluster::WORD;
 use crate::disk::{open_with_retry, rename_to_unused};
 use crate::failure::Failure;
 use crate::renamed::Renamed;
@@ -23,6 +25,7 @@ pub const TEMPORARY: &str = "tmp-";
 pub const WORN: &str = "worn-";
 /// This goes before the name of the file that is to replace that.
 pub const SUCCESSOR: &str = "next-";
+const FILLED_AS: &str = "-as-";
 
 /// The segments that exist. It is cheap to clone, so that each reader can have its own.
 #[derive(Clone)]
@@ -47,11 +50,27 @@ pub struct Name {
     pub directory: DirectoryId,
     /// Where in the log the file began before, if it is recycled. That is less than where it begins now.
     pub recycled_from: Option<Offset>,
+    /// The offset whose fill it begins with, if that is not its own. From version 5.
+    pub filled_as: Option<Offset>,
+}
+
+impl Name {
+    /// The offsets whose fill it has. No two segments share any.
+    pub fn fill_span(&self) -> Range<Offset> {
+        let start = self.filled_as.unwrap_or(self.span.start);
+        start..start + (self.span.end - self.span.start)
+    }
+
+    pub fn blank(&self, block_bytes: u64) -> Blank {
+        let recycled_after = self.recycled_from.map(|from| self.span.start - from);
+        let fill_shift = self.fill_span().start.wrapping_sub(self.span.start);
+        Blank { cluster: self.cluster, block_bytes, recycled_after, fill_shift }
+    }
 }
 
 impl std::fmt::Display for Name {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-        let Name { span, cluster, directory, recycled_from } = self;
+        let Name { span, cluster, directory, recycled_from, filled_as } = self;
         write!(
             f,
             "log-{:016x}-{:x}-{:032x}-{:016x}",
@@ -60,7 +79,8 @@ impl std::fmt::Display for Name {
             cluster.0,
             directory.0
         )?;
-        recycled_from.map_or(Ok(()), |from| write!(f, "-{from:x}"))
+        recycled_from.map_or(Ok(()), |from| write!(f, "-{from:x}"))?;
+        filled_as.map_or(Ok(()), |origin| write!(f, "{FILLED_AS}{origin:x}"))
     }
 }
 
@@ -77,14 +97,16 @@ pub fn is_temporary(name: &str) -> bool {
 }
 
 pub fn parse_name(name: &str) -> Option<Name> {
-    let mut parts = name.strip_prefix("log-")?.splitn(5, '-');
+    let (place, origin) = name.split_once(FILLED_AS).unwrap_or((name, ""));
+    let filled_as = u64::from_str_radix(origin, 16).ok().filter(|&it| it < 1 << 63 && it % WORD as u64 == 0);
+    let mut parts = place.strip_prefix("log-")?.splitn(5, '-');
     let start = u64::from_str_radix(parts.next()?, 16).ok()?;
     let end = start.checked_add(u64::from_str_radix(parts.next()?, 16).ok()?)?;
     let cluster = ClusterId(u128::from_str_radix(parts.next()?, 16).ok()?);
     let directory = DirectoryId(u64::from_str_radix(parts.next()?, 16).ok()?);
     let recycled_from =
         parts.next().and_then(|from| u64::from_str_radix(from, 16).ok()).filter(|&from| from < start);
-    Some(Name { span: start..end, cluster, directory, recycled_from })
+    Some(Name { span: start..end, cluster, directory, recycled_from, filled_as })
         .filter(|parsed| start < end && end < 1 << 62 && parsed.to_string() == name)
 }
 
@@ -224,9 +246,28 @@ impl Segments {
 
     /// What blank space looks like at `offset`.
     pub fn blank_at(&self, offset: Offset) -> Blank {
-        let recycled_after =
-            self.name_at(offset).and_then(|name| Some(name.span.start - name.recycled_from?));
-        Blank { cluster: self.cluster, block_bytes: self.block_bytes(), recycled_after }
+        let (cluster, block_bytes) = (self.cluster, self.block_bytes());
+        let plain = Blank { cluster, block_bytes, recycled_after: None, fill_shift: 0 };
+        self.name_at(offset).map_or(plain, |name| name.blank(block_bytes))
+    }
+
+    /// Sets `bytes` to the fill that belongs at `offset`, as far as there are segments for them.
+    pub fn fill(&self, offset: Offset, bytes: &mut [u8]) {
+        let span = offset..offset + bytes.len() as u64;
+        for segment in self.within(span.clone()) {
+            let (start, end) = (span.start.max(segment.start), span.end.min(segment.end));
+            self.blank_at(start).fill(start, &mut bytes[(start - offset) as usize..(end - offset) as usize]);
+        }
+    }
+
+    /// Whether a jump has carried a segment to a place beyond `offset`.
+    pub fn has_carried_beyond(&self, offset: Offset) -> bool {
+        self.names.range(offset..).any(|(_, name)| name.filled_as.is_some())
+    }
+
+    /// Whether a segment has some of the fill of these offsets.
+    pub fn has_fill_of(&self, span: &Range<Offset>) -> bool {
+        self.names.values().map(Name::fill_span).any(|it| it.start < span.end && span.start < it.end)
     }
 
     pub fn name_at(&self, offset: Offset) -> Option<&Name> {

@@ -6,10 +6,10 @@
 //! [`HeaderMap`] says which they are. Without one, the file is read to find out.
 
 use crate::File;
-use crate::blank::{self, Blank};
+use crate::blank;
 use crate::failure::{Failure, sync_file};
 use crate::header_map::HeaderMap;
-use crate::segments::Segments;
+use crate::segments::{Name, Segments};
 use caulk_consensus::Offset;
 use std::ops::Range;
 use std::sync::Arc;
@@ -32,6 +32,8 @@ pub struct Spare {
     pub(crate) span: Range<Offset>,
     /// Where in the log the file began before, if it is recycled.
     pub(crate) recycled_from: Option<Offset>,
+    /// See [`Name::filled_as`].
+    pub(crate) filled_as: Option<Offset>,
     /// Which of its blocks then got a header, if that is known.
     pub(crate) headers: Option<HeaderMap>,
     /// Bytes before this are left as zeros. They are a hole that a repair is about to write, and fill there would
@@ -44,6 +46,13 @@ pub struct Spare {
 }
 
 impl Spare {
+    /// What it is called once it is installed.
+    pub(crate) fn segment(&self) -> Name {
+        let Spare { ref span, recycled_from, filled_as, .. } = *self;
+        let Segments { cluster, directory, .. } = self.segments;
+        Name { span: span.clone(), cluster, directory, recycled_from, filled_as }
+    }
+
     /// Makes the file blank, and syncs it. `spend` is told of each step beforehand, and may delay it.
     pub fn prepare(self, spend: &mut dyn FnMut(u64)) -> Result<Spare, Failure> {
         self.prepare_in_steps(&mut |_| 0, spend)
@@ -109,7 +118,7 @@ impl Spare {
             for span in parts.unwrap_or(vec![step]) {
                 let mut bytes = vec![0; (span.end - span.start) as usize];
                 let from = fill_from.clamp(span.start, span.end);
-                self.segments.cluster.fill(from, &mut bytes[(from - span.start) as usize..]);
+                self.segment().blank(block).fill(from, &mut bytes[(from - span.start) as usize..]);
                 if self.cancelled.load(Relaxed) {
                     return Ok(());
                 }
@@ -133,13 +142,12 @@ impl Spare {
 
     /// Reads which blocks of `step` are not blank. `None` if all are to be filled.
     fn parts_to_fill(&self, file: &dyn File, step: Range<Offset>) -> Option<Vec<Range<Offset>>> {
-        let recycled_from = self.recycled_from?;
+        self.recycled_from?;
         let (block_bytes, length) = (self.segments.block_bytes(), step.end - step.start);
         // A header may begin in the step's last block, and end in the next.
         let mut bytes = vec![0; (length + block_bytes) as usize];
         file.read(step.start - self.span.start, &mut bytes).ok().filter(|&read| read as u64 >= length)?;
-        let recycled_after = Some(self.span.start - recycled_from);
-        let blank = Blank { cluster: self.segments.cluster, block_bytes, recycled_after };
+        let blank = self.segment().blank(block_bytes);
         let lacking = blank::by_block(step.clone(), block_bytes)
             .filter(|block| !blank.is_whole(block.clone(), &bytes[(block.start - step.start) as usize..]));
         few_parts(lacking, &step)

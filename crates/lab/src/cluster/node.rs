@@ -240,7 +240,7 @@ impl Node {
         };
         let segments = Files::Segments.on(&disk)?;
         let in_use = segments.iter().rfind(|(name, _)| first_header(name).is_some());
-        Ok(in_use.is_some_and(|(name, _)| name.split('-').nth(5).is_some()))
+        Ok(in_use.is_some_and(|(name, _)| name.split('-').nth(5).is_some_and(|part| part != "as")))
     }
 
     pub fn pause(&mut self) {

@@ -38,11 +38,16 @@ impl Oracle {
         spot
     }
 
+    /// The word of fill that this node's segment has at `at`, until that is written.
+    pub(super) fn fill(&self, member: NodeId, at: u64) -> [u8; 8] {
+        format::fill(self.cluster(), self.spot(member, at).map_or(at, |it| format::fill_place(&it.file, at)))
+    }
+
     /// Puts the fill back, as if the disk had dropped that one write.
     #[cfg(test)]
     pub fn unwrite(&self, member: NodeId, entry: &super::Written) {
         for at in (entry.start()..entry.id.end).step_by(8) {
-            self.overwrite(member, at, &format::fill(self.cluster(), at));
+            self.overwrite(member, at, &self.fill(member, at));
         }
     }
 

@@ -63,7 +63,7 @@ impl Oracle {
     /// Fill or an old header shows in it, or an old header in the rest of its last block.
     pub(super) fn shows_blank(&self, member: NodeId, entry: &Written) -> bool {
         let (host, end) = (self.host(member), entry.id.end);
-        let is_fill = |at: Offset| raw_disk::read_log(host, at..at + 8) == format::fill(self.cluster(), at);
+        let is_fill = |at: Offset| raw_disk::read_log(host, at..at + 8) == self.fill(member, at);
         let span = entry.start()..end.next_multiple_of(BLOCK_BYTES);
         raw_disk::first_blank(host, self.cluster(), span, |at| at < end || !is_fill(at)).is_some()
     }

@@ -65,12 +65,18 @@ pub fn fill(cluster: ClusterId, at: Offset) -> [u8; 8] {
     Rng::scramble((cluster.0 >> 64) as u64 ^ at).to_le_bytes()
 }
 
+/// The offset whose fill a segment has at `at`.
+pub fn fill_place(name: &str, at: Offset) -> Offset {
+    let origin = name.split_once("-as-").and_then(|(_, origin)| u64::from_str_radix(origin, 16).ok());
+    origin.zip(segment(name)).map_or(at, |(origin, segment)| origin + (at - segment.start))
+}
+
 /// Where in the log a segment's file began before it was recycled.
 pub fn recycled_from(name: &str) -> Option<Offset> {
     u64::from_str_radix(name.split('-').nth(5)?, 16).ok()
 }
 
-/// Whether `bytes`, which lie at `at` and run to the end of a block, begin with a word of fill, or with the header or
+/// Whether `bytes`, which run to the end of a block, begin with the fill of `at`, or with the header or
 /// milestone that lay at `was_at` before their segment was recycled.
 pub fn is_blank(cluster: ClusterId, at: Offset, was_at: Option<Offset>, bytes: &[u8]) -> bool {
     bytes.starts_with(&fill(cluster, at))

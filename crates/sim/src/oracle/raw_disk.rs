@@ -51,15 +51,19 @@ pub fn first_blank(
     span: Range<Offset>,
     wanted: impl Fn(Offset) -> bool,
 ) -> Option<Offset> {
-    let mut recycled = Vec::new();
-    host.disk.visit(|name, _, _| recycled.extend(format::segment(name).zip(format::recycled_from(name))));
+    let mut segments = Vec::new();
+    host.disk.visit(|name, _, _| {
+        let blank = |it: Range<Offset>| (format::fill_place(name, it.start), format::recycled_from(name), it);
+        segments.extend(format::segment(name).map(blank));
+    });
     let log = read_log(host, span.start..span.end.next_multiple_of(BLOCK_BYTES));
     let place = |at: Offset| (at - span.start) as usize;
     span.clone().step_by(8).find(|&at| {
-        let segment = recycled.iter().find(|(segment, _)| segment.contains(&at));
-        let was_at = segment.map(|(segment, from)| from + at - segment.start);
+        let segment = segments.iter().find(|(.., segment)| segment.contains(&at));
+        let filled_as = segment.map_or(at, |(origin, _, segment)| origin + (at - segment.start));
+        let was_at = segment.and_then(|(_, from, segment)| Some((*from)? + at - segment.start));
         let bytes = &log[place(at)..place((at + 1).next_multiple_of(BLOCK_BYTES))];
-        format::is_blank(cluster, at, was_at, bytes) && wanted(at)
+        format::is_blank(cluster, filled_as, was_at, bytes) && wanted(at)
     })
 }
 

@@ -22,7 +22,7 @@ use crate::memo::StoredMemo;
 use crate::metadata;
 use crate::spare::Spare;
 use crate::unread::UnreadMetadata;
-use crate::writer::Writer;
+use crate::writer::{Standing, Writer};
 use crate::{ClusterId, Memory, Owner, version};
 use caulk_consensus::{
     AckBound, DirectoryId, EntryRange, Index, Metadata, Offset, TermIndex, Version, Versions, Write,
@@ -263,6 +263,9 @@ impl Storage {
                 self.remember(memory)?;
             }
         }
+        if let Write::Save(metadata) | Write::SaveOneCopy { metadata, .. } = &write {
+            self.log.standing = Standing::of(metadata);
+        }
         match write {
             Write::Put(batch) => self.log.put(batch.range.after.end, batch.bytes)?,
             Write::Install { file, batches } => self.retired.extend(self.log.install_fetched(file, batches)?),
@@ -273,6 +276,9 @@ impl Storage {
             Write::GiveUp(block) => self.log.give_up(block)?,
             Write::Cut(end) => {
                 self.deletable_to = self.deletable_to.min(end);
+                if self.version() >= Version::FIFTH {
+                    self.log.carry_stock(end)?;
+                }
                 self.log.cut(end)?;
             }
             Write::Memo(kept) => {

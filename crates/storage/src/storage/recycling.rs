@@ -3,7 +3,7 @@
 use super::Storage;
 use crate::HEADER_BYTES;
 use crate::header_map::SavedMaps;
-use caulk_consensus::Holdings;
+use caulk_consensus::{Holdings, Offset};
 
 impl Storage {
     /// A tear that spares no old header looks like a corrupt entry. Peers can settle that, but a lone member would have to report a loss.
@@ -12,9 +12,10 @@ impl Storage {
         !self.metadata.is_lone()
     }
 
-    /// Takes over those of the `saved` maps whose segments are `held` as they were then. Call it before any are saved.
-    pub fn adopt_maps(&mut self, saved: SavedMaps, held: &Holdings) {
-        self.log.headers.adopt(saved, held);
+    /// Takes over those of the `saved` maps whose segments are as they were then, given what is `held` and the `trim` point.
+    /// Call it before any are saved.
+    pub fn adopt_maps(&mut self, saved: SavedMaps, held: &Holdings, trim: Offset) {
+        self.log.headers.adopt(saved, held, trim);
     }
 
     /// The scrubber has verified what is `held`, and is about to check the blank space. A segment that was trimmed before its turn is in

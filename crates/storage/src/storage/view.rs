@@ -33,6 +33,7 @@ pub struct View {
     is_next_spare_cheap: bool,
     bytes_with_unsaved_maps: u64,
     may_recycle: bool,
+    segments_carried: u64,
 }
 
 impl Storage {
@@ -57,6 +58,7 @@ impl Storage {
             bytes_with_unsaved_maps: self.bytes_with_unsaved_maps(),
             is_next_spare_cheap: self.is_next_spare_cheap(),
             has_adopted_maps: self.log.headers.has_adopted,
+            segments_carried: self.log.segments_carried,
             wants_reserve: self.log.wants_reserve,
         }
     }
@@ -151,6 +153,11 @@ impl View {
     /// Whether [`Storage::distrust_adopted_maps`] may have anything to do.
     pub fn has_adopted_maps(&self) -> bool {
         self.has_adopted_maps
+    }
+
+    /// How many unwritten segments have been taken along by a jump of the log's end, since the disk was opened.
+    pub fn segments_carried(&self) -> u64 {
+        self.segments_carried
     }
 
     /// Whether a write of `span` would share no block with other entries.

@@ -2,6 +2,7 @@
 
 mod aside;
 mod boot;
+mod carrying;
 mod directory;
 mod disk;
 mod file_systems;
@@ -190,7 +191,8 @@ impl Node {
 
     /// As if these bytes had never reached the disk.
     fn unwrite(&self, span: Range<Offset>) {
-        self.harm(span.clone(), |bytes| CLUSTER.fill(span.start, bytes));
+        let segments = self.segments();
+        self.harm(span.clone(), |bytes| segments.fill(span.start, bytes));
     }
 }
 

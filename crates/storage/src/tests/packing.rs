@@ -134,7 +134,7 @@ fn a_segment_of_large_values_is_recycled_without_the_fill_also_after_a_restart()
         node.save();
         node.storage = reopen(&node.disk).storage;
         node.write(Write::Cut(node.end())).unwrap();
-        node.storage.adopt_maps(node.storage.view().map_files().read().unwrap(), &node.metadata.holdings);
+        node.storage.adopt_maps(node.storage.view().map_files().read().unwrap(), &node.metadata.holdings, 0);
         node.trim_all();
         assert_eq!([cost_of_a_spare(&mut node), cost_of_a_spare(&mut node)], [0, cost]);
     }

@@ -6,7 +6,7 @@ use crate::header_map::MAP_FILES;
 use crate::segments::{Name, parse_name};
 use crate::{Boot, Directory, Disk, HEADER_BYTES, Settings, inspect};
 use caulk_consensus::{
-    AckBound, Batch, Configuration, Introduction, LeaderId, Metadata, Offset, Term, Write,
+    AckBound, Batch, Configuration, EntryRange, Introduction, LeaderId, Metadata, Offset, Term, Write,
 };
 use std::ops::Range;
 use std::path::Path;
@@ -160,7 +160,7 @@ impl Node {
         self.storage = reopen(&self.disk).storage;
         self.write(Write::Cut(self.end())).unwrap();
         if let Some(saved) = self.storage.view().map_files().read() {
-            self.storage.adopt_maps(saved, &self.metadata.holdings);
+            self.storage.adopt_maps(saved, &self.metadata.holdings, self.metadata.trim.end);
         }
     }
 }
@@ -179,6 +179,23 @@ fn a_map_outlasts_restarts_and_the_loss_of_either_file() {
         node.trim_all();
         assert_eq!(cost_of_a_spare(&mut node), 0, "without {lost}");
     }
+}
+
+/// H2841. Such a segment waits for the resting copy of the metadata.
+#[test]
+fn a_map_outlasts_a_restart_between_the_trim_of_its_segment_and_the_deletion() {
+    let mut node = Node::new();
+    node.grow_to(SEGMENT + BLOCK, &[10]);
+    let trim = node.metadata.synced_to.end();
+    node.grow_to(3 * SEGMENT, &[10]);
+    node.save_maps();
+    let trimmed = node.metadata.holdings.at(0).map(|all| EntryRange { last: trim, ..all }).unwrap();
+    node.metadata.holdings.remove(&trimmed);
+    (node.metadata.trim, node.metadata.synced_to) = (trim, node.metadata.synced_to.starting_at(trim));
+    node.restart_with_maps();
+    node.storage.set_recyclable_bytes(3 * SEGMENT);
+    node.trim_all();
+    assert_eq!([(); 3].map(|()| cost_of_a_spare(&mut node)), [0; 3]);
 }
 
 #[test]

@@ -21,7 +21,7 @@ impl Writer {
             self.cancel(twin)?;
         }
         let Segments { cluster, directory, .. } = self.segments;
-        let name = Name { span, cluster, directory, recycled_from: None };
+        let name = Name { span, cluster, directory, recycled_from: None, filled_as: None };
         rename_to_unused(&*self.segments.disk, &temporary, &name.to_string())?;
         self.segments.insert(name);
         // So it can be recycled without being read.

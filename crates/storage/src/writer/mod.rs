@@ -16,6 +16,7 @@ mod stock;
 mod worn;
 
 pub use journal::{REPAIR_JOURNAL, REPAIR_RESERVE};
+pub use stock::Standing;
 pub use worn::finish_moves;
 
 use crate::cursor::Cursor;
@@ -24,7 +25,7 @@ use crate::entry::HEADER_BYTES;
 use crate::failure::{Failure, sync_file, sync_names};
 use crate::header_map::{HeaderMap, HeaderMaps};
 use crate::image::Image;
-use crate::segments::{Name, Segments, UNREADABLE, temporary_name};
+use crate::segments::{Segments, UNREADABLE, temporary_name};
 use crate::spare::{STEP_BYTES, Spare};
 use crate::{File, reserve, split};
 use bytes::Bytes;
@@ -61,6 +62,9 @@ pub struct Writer {
     /// Otherwise, if the node lost power again before it had fetched those entries, the gap would look like entries
     /// that it had acknowledged and lost.
     pub unacknowledged_from: Offset,
+    pub standing: Standing,
+    /// How many segments have been [carried](Self::carry_stock).
+    pub segments_carried: u64,
     /// Puts in the order of their places, gathered so that those which adjoin become one write, and all share the journal's syncs.
     pending: Vec<(Range<Offset>, Vec<Bytes>)>,
     /// The open files, at most `MAX_OPEN_FILES`: each one's segment's start, and whether it awaits a sync. A file is
@@ -95,6 +99,8 @@ impl Writer {
             end: 0,
             written_to: 0,
             unacknowledged_from: Offset::MAX,
+            standing: Standing::default(),
+            segments_carried: 0,
             pending,
             open,
             has_unsynced_names: false,
@@ -210,7 +216,7 @@ impl Writer {
         }
         let mut image = vec![UNREADABLE; (block.end - block.start) as usize];
         let fill_from = self.end.clamp(block.start, block.end);
-        self.segments.cluster.fill(fill_from, &mut image[(fill_from - block.start) as usize..]);
+        self.segments.fill(fill_from, &mut image[(fill_from - block.start) as usize..]);
         self.headers.forget(block.clone());
         self.write_blocks(block.start, &image)
     }
@@ -229,7 +235,7 @@ impl Writer {
 
     fn write_fill(&mut self, span: &Range<Offset>) -> Result<(), Failure> {
         let mut fill = vec![0; (span.end - span.start) as usize];
-        self.segments.cluster.fill(span.start, &mut fill);
+        self.segments.fill(span.start, &mut fill);
         self.write(span.start, &fill, Content::Blank)
     }
 
@@ -312,9 +318,8 @@ impl Writer {
             "the spare would replace a segment, or lacks fill after the log's end"
         );
         self.remove_old_spares()?;
-        let Segments { cluster, directory, .. } = self.segments;
         self.headers.forget(spare.span.clone());
-        let name = Name { span: spare.span, cluster, directory, recycled_from: spare.recycled_from };
+        let name = spare.segment();
         rename_to_unused(&*self.segments.disk, &spare.name, &name.to_string())?;
         self.segments.insert(name);
         if self.wants_reserve {
@@ -458,11 +463,13 @@ impl Writer {
             Some((name, from, headers)) => (name, Some(from), headers),
             None => (self.temporary_name(), None, None),
         };
+        let filled_as = self.other_fill_for(&span);
         Spare {
             segments: self.segments.clone(),
             name,
             span,
             recycled_from,
+            filled_as,
             headers,
             fill_from,
             is_reserve: false,
@@ -534,7 +541,7 @@ impl Writer {
         let last = start.max(end - end % block)..end.next_multiple_of(block);
         let is_recycled = self.segments.blank_at(last.start).recycled_after.is_some();
         if is_recycled && !last.is_empty() && Cursor::new(&self.segments).is_blank(last.clone()) {
-            self.segments.cluster.fill(end, &mut image[place(end, last.end - end)]);
+            self.segments.fill(end, &mut image[place(end, last.end - end)]);
         }
         image[place(start, end - start)].copy_from_slice(&bytes);
         Ok(Some(Image { start: first, bytes: image.into(), shared }))

@@ -55,6 +55,8 @@ pub struct Scrubber {
     makes_way: Arc<AtomicBool>,
     /// The last one in which this node, as a learner, has had the whole log and begun to read it back.
     read_back_in: Option<Tenure>,
+    /// As many as the storage had counted when the blank space was last looked at.
+    segments_carried: u64,
 }
 
 /// What a pass has still to read. Each part stops where it ended when the pass came to it, or it would chase the
@@ -116,6 +118,7 @@ impl Scrubber {
             resumption: None,
             makes_way: Arc::default(),
             read_back_in: None,
+            segments_carried: 0,
         }
     }
 
@@ -277,6 +280,11 @@ impl Open {
                 Place::Fill(_) if !log.is_anchored() => {
                     self.scrubber.pacing.put_off_until(context.now() + WAIT_FOR_LOG);
                     return None;
+                }
+                // Blank space that it has yet to check may now lie further on.
+                Place::Fill(_) if self.scrubber.segments_carried < self.storage.segments_carried() => {
+                    self.scrubber.segments_carried = self.storage.segments_carried();
+                    Place::Fill(self.storage.unwritten())
                 }
                 Place::Fill(rest) => {
                     let unwritten = self.storage.unwritten();

@@ -63,7 +63,8 @@ impl Open {
         self.room.maps = Maps::Idle;
         if let Some(saved) = found {
             self.end_write(context)?;
-            self.storage.at_home(|storage| storage.adopt_maps(saved, self.consensus.log().holdings()));
+            let log = self.consensus.log();
+            self.storage.at_home(|storage| storage.adopt_maps(saved, log.holdings(), log.trim().end));
         }
         Ok(())
     }

@@ -129,7 +129,9 @@ impl Open {
         if self.consensus.log().is_complete() {
             self.backfill = Backfill::default();
         }
-        while let Some(remove) = self.storage.take_removal() {
+        // Freeing large files holds up a file system's syncs, and a start has many to free.
+        let may_remove = !self.consensus.is_about_to_acknowledge() || !self.can_spare(context, 0);
+        while may_remove && let Some(remove) = self.storage.take_removal() {
             self.start(context, "remove", Priority::Client, |_| {
                 remove();
                 Outcome::Removed

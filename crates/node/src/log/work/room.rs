@@ -193,6 +193,7 @@ impl Open {
             // Trimmed segments take up no more for being put in stock early.
             let early = self.storage.room().saturating_sub(context.config.usual_room_bytes());
             let recyclable = context.config.recyclable_bytes().saturating_add(context.scaled_trim_bytes);
+            let recyclable = recyclable.saturating_add(self.bytes_left_behind(context));
             let recyclable = if context.full_since.is_some() { 0 } else { recyclable.saturating_sub(early) };
             self.storage.set_recyclable_bytes(recyclable);
             self.room.lacks_for_checkpoint &= !self.consensus.log().is_whole();
@@ -218,6 +219,15 @@ impl Open {
         }
         self.consensus.set_space(self.room.space, self.storage.first_segment_end());
         Ok(())
+    }
+
+    /// After a jump, trims delete log that the node never had, and so give it nothing to recycle. The log that it has left behind may wait
+    /// instead, as far as the rest has yet to be fetched. The disk then holds no more than with the whole log.
+    fn bytes_left_behind(&self, context: &Context) -> u64 {
+        let log = self.consensus.log();
+        let unfetched =
+            log.holes().ranges().map(|hole| self.storage.bytes_without_segment(hole.span())).sum();
+        if unfetched > 0 && self.can_spare(context, 0) { unfetched } else { 0 }
     }
 
     /// Gives up the files that only save time, because something else needs the space.
