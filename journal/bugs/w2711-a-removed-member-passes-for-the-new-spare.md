@@ -1,16 +1,16 @@
-# W2711: a removed member passes for the new spare
+# W2711: a removed member passed for the new spare
 
-**Status: open.** A test of the fleet's tools found it, at 5d6fa5e9.
+**Status: fixed.** A test of the fleet's tools found it, at 5d6fa5e9.
 
-**How it shows.** A healed machine comes back, and the next plan puts the new spare on it, with the removed member's ports and unit. Unless that unit is restarted, the next heal makes the old process a voter,
-on a directory that the lock does not have. `status`, `apply` and `hold` then exit with 3, and a restart empties that voter, which refills.
+**How it showed.** A healed machine came back, and the next plan put the new spare on it, with the removed member's ports and unit. Unless that unit was restarted, the next heal made the old process a voter,
+on a directory that the lock did not have. `status`, `apply` and `hold` then exited with 3, and a restart emptied that voter.
 
-**What helps.** [Restart the machine](../../docs/operating/fleet-runbook.md#after-a-heal) after the plan.
+**Cause.** `evidence::check` never compared a spare's `data_dir` with the lock.
 
-**Cause.** `Systemd::run` in `render/systemd.rs` never mentions changed units, and `evidence::check` never compares a spare's `data_dir`.
+**Fix.** The healer does not take a spare that runs beside its directory, and says to restart its unit. `fleet status` already says that such a cluster has no spare. Once the old voter has gone, a heal is still finished.
 
-**What was done.** Since 9b13aa6d, `fleet status` notes that such a cluster has no spare, and the runbook says to restart the machine. The healer still takes the process.
+**What was not chosen.** `render systemd` could print `systemctl restart` for a unit whose directory has changed. With a wrong lock file, that advice would empty voters.
 
-**Lead.** Use `census::is_beside` in `evidence::check`, and print `systemctl restart` for changed units.
+**Cost.** Such a cluster is not healed until [the machine is restarted](../../docs/operating/fleet-runbook.md#after-a-heal).
 
-**Test,** expected to fail: [`w2711_a_removed_member_passes_for_the_new_spare`](../../bug-tests/open/w2711_a_removed_member_passes_for_the_new_spare.py).
+**Test.** [`w2711_a_removed_member_passes_for_the_new_spare`](../../bug-tests/fixed/w2711_a_removed_member_passes_for_the_new_spare.py).

@@ -1,14 +1,15 @@
-# W2713: `fleet hold` gives away the last backstop
+# W2713: `fleet hold` gave away the last backstop
 
-**Status: open.** A test of the fleet's tools found it, at 5d6fa5e9. No fix has been tried.
+**Status: fixed.** A test of the fleet's tools found it, at 5d6fa5e9.
 
-**How it shows.** A hold of an only power-safe keeper, of the rack that has both, or of the two in turn, prints "0 will have slow writes. It is safe to stop". A clean stop then paused every write for 2.5 s.
-The cluster has no backstop for the whole maintenance, and the hold does not silence `CaulkNoBackstop`.
+**How it showed.** A hold of an only power-safe keeper, of the rack that has both, or of the two in turn, printed "0 will have slow writes. It is safe to stop". A clean stop then paused every write for 2.5 s,
+and the cluster had no backstop for the whole maintenance.
 
-**What helps.** Hold one keeper's machine at a time.
+**Cause.** `Remainder::of` in `fleet/holds.rs` knew nothing of backstops.
 
-**Cause,** by reading. `Remainder::of` in `fleet/holds.rs` and `judge_at` in `fleet/maintenance.rs` know nothing of backstops.
+**Fix.** A hold of a backstop needs `--allow-slow`, unless another stays that is ready and not held. The command then says how many clusters will have none.
+`CaulkNoBackstop` still fires during such a hold, since the risk is real.
 
-**Lead.** Refuse such a hold without `--allow-slow`, and name the risk.
+**Cost.** A loop for maintenance needs `--allow-slow` on the machine of an only power-safe keeper.
 
-**Test,** expected to fail: [`w2713_hold_gives_away_the_last_backstop`](../../bug-tests/open/w2713_hold_gives_away_the_last_backstop.py).
+**Test.** [`w2713_hold_gives_away_the_last_backstop`](../../bug-tests/fixed/w2713_hold_gives_away_the_last_backstop.py).

@@ -1,14 +1,13 @@
-# W2738: `caulk status` takes a restored cluster for the old one
+# W2738: `caulk status` took a restored cluster for the old one
 
-**Status: open.** A test of the operator's tools found it, at 9b13aa6d. No fix has been tried.
+**Status: fixed.** A test of the operator's tools found it, at 9b13aa6d.
 
-**How it shows.** One member has no room to unpack the backup, while the others have. The command says that "the old cluster waits", and how to put its directories back, although no old cluster exists.
-That member's own line does name the full disk.
+**How it showed.** One member had no room to unpack the backup, while the others had. The command said that "the old cluster waits", and how to put its directories back, although no old cluster existed.
 
-**What helps.** Make room on that member.
+**Cause.** Any members with a log that waited for one with a packed backup were taken for the old cluster.
 
-**Cause.** It has not been traced.
+**Fix.** A member that unpacks its backup reports the id on which the members have agreed, as `restored_cluster_id`. If the others have that id, the command says that the restored cluster waits for it.
 
-**Lead.** Compare the clusters' ids before calling the waiting members the old cluster.
+**Cost.** None.
 
-**Test,** expected to fail: [`w2738_status_takes_a_restored_cluster_for_the_old_one`](../../bug-tests/open/w2738_status_takes_a_restored_cluster_for_the_old_one.py).
+**Test.** [`w2738_status_takes_a_restored_cluster_for_the_old_one`](../../bug-tests/fixed/w2738_status_takes_a_restored_cluster_for_the_old_one.py).

@@ -91,6 +91,8 @@ pub struct Status {
     pub counts: bool,
     /// Its directory holds a backup that the members have yet to unpack.
     pub restoring: bool,
+    /// The id that the restored cluster has, while this node unpacks its backup or fails to. Otherwise zero.
+    pub restored_cluster_id: u64,
     /// Its directory is of an older version, or may be, and it changes nothing until the voters are ready to migrate.
     pub migrating: bool,
     /// It knows that it has been removed from the cluster.

@@ -28,7 +28,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::SystemTime;
 
 const NOTE: &str = "restore-note";
@@ -224,6 +224,8 @@ pub(crate) struct Restoring {
     is_prepared: AtomicBool,
     /// The backup is of a version that this program no longer runs, so the cluster begins at a later one.
     is_raised: AtomicBool,
+    /// The restored cluster's public id, once the members have agreed on it.
+    cluster_id: AtomicU64,
     /// `None` once the node has opened the directory.
     wait: Mutex<Option<Wait>>,
 }
@@ -247,6 +249,7 @@ impl Restoring {
             note,
             is_prepared,
             is_raised: AtomicBool::new(false),
+            cluster_id: AtomicU64::new(0),
             wait,
         }
     }
@@ -271,7 +274,7 @@ impl Restoring {
         }
         let Some(Wait { members, reason }) = self.wait.lock().clone() else { return false };
         (status.state, status.waiting_for, status.damage) = (State::Waiting, members, Vec::new());
-        status.restoring = true;
+        (status.restoring, status.restored_cluster_id) = (true, self.cluster_id.load(Ordering::SeqCst));
         status.detail = format!("the restored cluster has not begun: {reason}");
         true
     }
@@ -339,6 +342,7 @@ impl Restoring {
 
     /// Blocks on the disk. It can be interrupted at any point, and repeated.
     pub fn unpack(&self, agreement: Agreement, Backup { store, version, .. }: Backup) -> Result<()> {
+        self.cluster_id.store(agreement.cluster().public(), Ordering::SeqCst);
         let note = self.amend(|note| {
             note.agreement = Some(agreement.clone());
             note.bars_first_release = version == Version::FIRST && agreement.recipe.flags == note.flags();

@@ -163,6 +163,8 @@ pub struct Remainder<'a> {
     keepers: usize,
     /// What is the matter with any that stay.
     pub keeper_doubts: Vec<String>,
+    /// Those that go include a backstop, and no other can be relied on. Writes then pause, and go on without its protection.
+    pub loses_backstop: bool,
     has_window: bool,
 }
 
@@ -199,12 +201,17 @@ impl<'a> Remainder<'a> {
         let keeper_doubts = Vec::from_iter(staying.iter().filter_map(doubt));
         let keepers =
             if keeper_doubts.is_empty() && staying.len() == leader.keepers.len() { staying.len() } else { 0 };
+        let is_backstop =
+            |keeper: &&Member| seen.keeper_record(keeper).is_some_and(|it| it.backstop == Some(true));
+        let loses_backstop =
+            going.iter().any(is_backstop) && !staying.iter().any(|it| is_backstop(it) && doubt(it).is_none());
         let mut rest = Remainder {
             voters: voters.len(),
             sound: Vec::new(),
             doubts: Vec::new(),
             keepers,
             keeper_doubts,
+            loses_backstop,
             has_window: has_window(&leader.settings),
         };
         for member in voters.into_iter().filter(|member| !going.contains(member)) {

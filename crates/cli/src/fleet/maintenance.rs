@@ -28,7 +28,7 @@ pub struct HoldArgs {
     /// How long the hold lasts, unless it is released
     #[arg(long = "for", value_name = "TIME", value_parser = parse_hold, default_value = "30m")]
     time: Duration,
-    /// Go on even if writes will be slow, or a cluster that already lacks a voter is left with a bare majority
+    /// Go on even if writes will be slow, a cluster loses its last backstop, or one that lacks a voter is left with a bare majority
     // It lets clusters of three, and whole racks, be held without keepers. Off because each write then waits out
     // --fsync-window. See journal/holds.md.
     #[arg(long)]
@@ -135,8 +135,14 @@ impl HoldArgs {
         };
         let slow = granted.iter().filter(|it| it.is_slow).count();
         let led = granted.iter().filter(|it| it.has_moved_leader).count();
+        let exposed = granted.iter().filter(|it| it.loses_backstop).count();
+        let risk = if exposed > 0 {
+            format!(", and {exposed} will pause and then have no backstop")
+        } else {
+            String::new()
+        };
         let text = format!(
-            "Moved {}. Of {}, {slow} will have slow writes. It is safe to stop {} for {}.",
+            "Moved {}. Of {}, {slow} will have slow writes{risk}. It is safe to stop {} for {}.",
             count(led, "leader"),
             count(granted.len(), "cluster"),
             self.machines.which,
@@ -145,7 +151,7 @@ impl HoldArgs {
         work.conclude(
             scope,
             text,
-            json!({"held": true, "clusters": granted.len(), "slow": slow, "leaders_moved": led}),
+            json!({"held": true, "clusters": granted.len(), "slow": slow, "without_backstop": exposed, "leaders_moved": led}),
         )
     }
 
@@ -199,7 +205,10 @@ impl HoldArgs {
         let is_harmless = rest.is_quick_without_keepers() || rest.is_quick() && rest.doubts.is_empty();
         let harm = match () {
             () if 2 * left <= voters => "writes would stop",
-            () if is_harmless || self.allow_slow => return Ok(Some(Allowed { seen, holds, rest })),
+            () if is_harmless && !rest.loses_backstop || self.allow_slow => {
+                return Ok(Some(Allowed { seen, holds, rest }));
+            }
+            () if is_harmless => "writes would pause and then have no backstop, which needs --allow-slow",
             () if rest.is_quick() => "one more failure would stop writes, which needs --allow-slow",
             () => "writes would be slow, which needs --allow-slow",
         };
@@ -224,7 +233,11 @@ impl HoldArgs {
             && let Some(Allowed { seen, rest, .. }) = self.prove(work, part).await?
         {
             if seen.leader().is_some_and(|(leader, _)| !part.members.contains(&leader)) {
-                return Ok(Granted { is_slow: !rest.is_quick(), has_moved_leader });
+                return Ok(Granted {
+                    is_slow: !rest.is_quick(),
+                    loses_backstop: rest.loses_backstop,
+                    has_moved_leader,
+                });
             }
             if std::mem::replace(&mut has_moved_leader, true) {
                 return Err(Hindrance::for_now("no other voter has kept the lead"));
@@ -260,6 +273,7 @@ struct Allowed<'a> {
 #[derive(Default)]
 struct Granted {
     is_slow: bool,
+    loses_backstop: bool,
     has_moved_leader: bool,
 }
 

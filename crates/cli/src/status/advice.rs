@@ -101,6 +101,9 @@ pub enum Advice {
     FinishRecover,
     /// A blank node cannot stand in for a member before a restored cluster has begun.
     FinishRestore,
+    LetUnpack {
+        members: Vec<String>,
+    },
     FinishMigration,
 }
 
@@ -259,6 +262,13 @@ impl fmt::Display for Advice {
                     f,
                     "Restore and start every member, and stop the old cluster and its keepers. Each says what it waits for. To do \
                      without a member, empty the others and restore them with an --initial-cluster that lacks it."
+                )
+            }
+            Advice::LetUnpack { members } => {
+                write!(
+                    f,
+                    "See what holds up {}, such as a full disk. It tries again by itself.",
+                    list(members)
                 )
             }
             Advice::FinishRecover => write!(f, "Unless `caulk recover` is still running, run it again."),

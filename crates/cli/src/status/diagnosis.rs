@@ -433,6 +433,8 @@ impl Heard<'_> {
         let failing_voters = self.names(|node| has_failing_disk(node) && self.is_voter(node));
         let is_half = |count: usize| 2 * count >= self.members().iter().filter(votes).count();
         let restoring = self.names(|node| node.restoring);
+        let is_restored = |id| id != 0 && self.0.iter().any(|node| node.cluster_id == id);
+        let unpacking = self.names(|node| is_restored(node.restored_cluster_id));
         let no_writes =
             |condition, why: String| Finding::new(condition, format!("It takes no writes: {why}."));
         let mut finding = if !needed.is_empty() {
@@ -457,6 +459,9 @@ impl Heard<'_> {
                 format!("it waits for the disks on record for {}", list(&unmounted)),
             )
             .advise(Advice::MountDisks { members: unmounted })
+        } else if unpacking.iter().any(|name| awaited.contains(name)) {
+            let why = format!("the restored cluster waits for {} to unpack the backup", list(&unpacking));
+            no_writes(Condition::Waiting, why).advise(Advice::LetUnpack { members: unpacking })
         } else if restoring.iter().any(|name| awaited.contains(name)) {
             let why = format!(
                 "the old cluster waits for {}, where a backup was restored. To keep the old cluster, put its directories back",

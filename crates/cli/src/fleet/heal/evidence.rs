@@ -2,7 +2,7 @@
 
 use super::cases::{Case, Step, Survey};
 use crate::fleet::apply::check_free;
-use crate::fleet::census::{Seen, ask, see};
+use crate::fleet::census::{Seen, ask, is_beside, see};
 use crate::fleet::work::{Hindrance, Work};
 use caulk_fleet::Member;
 use caulk_node::{Damage, MemberKind, State, Status};
@@ -47,6 +47,12 @@ pub fn check(survey: &Survey, case: &Case, heard: &[(&Member, &Status)]) -> Resu
             return wait(format!(
                 "{} runs, and has a disk that works. Check its network, and read its log",
                 old.machine
+            ));
+        }
+        if let Some(stale) = own(spare).filter(|it| is_beside(spare, &it.data_dir) && step != Step::Finish) {
+            return wait(format!(
+                "the spare on {} runs on {}, and the lock has {}. Hand out the newest lock, and restart its unit",
+                spare.machine, stale.data_dir, spare.dir
             ));
         }
         if own(spare).filter(is_usable).is_none() {

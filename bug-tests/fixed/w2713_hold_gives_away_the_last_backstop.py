@@ -1,7 +1,6 @@
 """The machine of a cluster's only backstop is to be held for maintenance.
 
-What happens: `fleet hold` says that it is safe to stop, and that no write will be slow. The cluster then has no backstop.
-What should: it refuses, or names the risk.
+`fleet hold` must refuse that without `--allow-slow`, and name the risk either way.
 """
 
 from plumbing import caulk, judge, until
@@ -14,5 +13,7 @@ f.file["power-safe"] = "127.0.[1-3].[1-3]"
 f.found()
 (keeper,) = f.machines("keepers")
 need(until(lambda: f.call(f.leader(), "/status")["keepers"][0].get("backstop")), "a backstop")
-is_held, said = caulk("fleet", "hold", keeper, "--wait=10s")
-judge(is_held and "backstop" not in said, said)
+is_held, refusal = caulk("fleet", "hold", keeper, "--wait=3s")
+is_allowed, said = caulk("fleet", "hold", keeper, "--wait=10s", "--allow-slow")
+need(is_allowed, "a hold with --allow-slow")
+judge(is_held or "no backstop" not in said, f"{refusal} {said}")

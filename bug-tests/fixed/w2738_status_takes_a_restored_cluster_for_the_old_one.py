@@ -1,7 +1,6 @@
 """A backup is restored on three new members. One has room for the file, but not to unpack it. No old cluster exists.
 
-What happens: `caulk status` says that "the old cluster waits", and to put its directories back.
-What should: it says that the restore waits for room on that member.
+`caulk status` must not say that an old cluster waits, nor advise putting its directories back.
 """
 
 import os
@@ -19,6 +18,6 @@ c.use_small_disk(1, megabytes=12)
 need(all(c.restore(n, backup) for n in c.all), "a restore")
 c.start(*c.all)
 need(until(lambda: all(c.states().values())), "members that run")
-until(c.is_healthy, 15)
+need(until(lambda: "No space" in c.status(1).get("detail", "") and c.status(2).get("waiting_for") == ["n1"]), "a wait")
 said = caulk("status", endpoints(*c.all))[1]
 judge("the old cluster waits" in said, said)
