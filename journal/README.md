@@ -148,6 +148,7 @@ The entries assume that you know Raft and etcd, and these six things.
 - [Watchers that resume, and Tails, share their reading of the log](shared-catching-up.md)
 - [Costly client tasks move to relief threads](relief-threads.md)
 - [A watch's header is its own position](watch-headers.md)
+- [A quiet watch keeps its place without a message](quiet-watches.md)
 - [Lease renewals are logged, on a clock that stops](leases.md)
 - [Most renewals of leases need no entry](renewals-without-entries.md)
 - [Renewals under overload](renewals-under-overload.md)

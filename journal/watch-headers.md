@@ -14,6 +14,8 @@ Only the last of these was built. The others were judged from the clients' sourc
 | The position for events, and the store's revision for confirmations | Closest to etcd, but `etcd3` resumes after a confirmation too |
 | The position in every message | Chosen. One function computes it, and the simulator checks every message by one rule |
 
+[One library needs etcd's confirmation](quiet-watches.md#the-confirmation), and gets it.
+
 A watch from a future revision is told the store's revision, so no header names one that is not committed. The member first
 [makes sure that it does not lag](bugs/w940-a-lagging-member-took-a-watch-back.md).
 

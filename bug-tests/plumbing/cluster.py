@@ -155,10 +155,10 @@ class Cluster:
 
     # The client
 
-    def send(self, n, path, body=None, token=None, timeout=15):
+    def send(self, n, path, body=None, token=None, timeout=15, agent=None):
         """Returns the response unread, for a stream."""
         link = http.client.HTTPConnection("127.0.0.1", client_port(n), timeout=timeout)
-        headers = {"Authorization": token} if token else {}
+        headers = {name: value for name, value in [("Authorization", token), ("User-Agent", agent)] if value}
         link.request("GET" if body is None else "POST", path, None if body is None else json.dumps(body), headers)
         return link.getresponse()
 

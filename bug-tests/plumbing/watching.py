@@ -15,9 +15,9 @@ from .power import need
 SHORT_LOG = "--retain-bytes=4MiB --segment-bytes=1MiB"
 
 
-def watch(cluster: Cluster, n: int, key: str, **request: Any) -> list[dict[str, Any]]:
+def watch(cluster: Cluster, n: int, key: str, agent: str | None = None, **request: Any) -> list[dict[str, Any]]:
     """The messages so far, of which the first is the confirmation. The list grows until the stream ends."""
-    stream = cluster.send(n, "/v3/watch", {"create_request": {"key": b64(key), **request}}, timeout=150)
+    stream = cluster.send(n, "/v3/watch", {"create_request": {"key": b64(key), **request}}, timeout=150, agent=agent)
     messages: list[dict[str, Any]] = []
 
     def follow() -> None:

@@ -16,6 +16,6 @@ Some programs take any message for an event, so they are not sent one without ne
 programs would then be woken every few minutes. To send progress whenever the log has grown by a quarter would save idle clusters some messages, for one more rule.
 
 **Cost.** One message every 5 s for each quiet watcher that asked for progress. A stop waits up to 1 s for a client that does not read.
-A quiet watch without `progress_notify` still ends as "compacted" if its member crashes after its place has been trimmed.
+The message to watchers that did not ask for it brought [W2703](w2703-a-clean-stop-sends-progress-that-nobody-needs.md), and [is now a last resort](../quiet-watches.md).
 
 **Test.** `quiet_watches_resume_after_a_clean_stop_although_the_log_has_moved_on`.

@@ -1,16 +1,17 @@
-# W2702: the C++ library's blocking watch misses past events
+# W2702: the C++ library's blocking watch missed past events
 
-**Status: open.** A test of clients and their libraries found it, at 5d6fa5e9. 0.3 has it too. No fix has been tried.
+**Status: fixed.** A test of clients and their libraries found it, at 5d6fa5e9. 0.3 has it too.
 
-**How it shows.** With etcd-cpp-apiv3 0.15.4, `watch(key, revision)` returns at once, as a success with no events, for a revision that has some. A program that goes on from there misses them in silence.
-etcd and caulk 0.2 return them.
+**How it showed.** With etcd-cpp-apiv3 0.15.4, `watch(key, revision)` returned at once, as a success with no events, for a revision that has some. etcd and caulk 0.2 return them.
 
-**What helps.** Do not use that call with a past revision.
-
-**Cause,** by reading. The library takes a confirmation whose revision is below the start for a watch of the future. `position` in `kv/src/watch/news.rs` confirms every watch of the past so,
+**Cause.** The library takes a confirmation whose revision is below the start for a watch of the future. The fix of [W441](w441-a-confirmation-made-a-client-skip-events.md) confirmed every watch of the past so,
 because other clients resume after the revision of any message.
 
-**Lead.** Give the store's revision to clients whose user agent is gRPC's C++.
+**Fix.** A client whose user agent is gRPC's C++, and which does not ask for progress, is confirmed with the store's revision, as by etcd. [No one revision suits all clients](../quiet-watches.md#the-confirmation).
 
-**Test,** expected to fail: [`w2702_a_watch_of_the_past_is_confirmed_below_its_start`](../../bug-tests/open/w2702_a_watch_of_the_past_is_confirmed_below_its_start.py).
-It checks the confirmation's header, and does not run the library.
+**Cost.** Such a client must not resume after a confirmation. That library never does.
+
+**What is left.** etcd's grpc-proxy hides the user agent, so through it that call still returns no events.
+
+**Tests.** `a_client_that_compares_the_confirmation_with_its_start_is_told_the_stores_revision`, and [`w2702_a_watch_of_the_past_is_confirmed_below_its_start`](../../bug-tests/fixed/w2702_a_watch_of_the_past_is_confirmed_below_its_start.py).
+They check the confirmation's header. The library itself [was run once](../quiet-watches.md#with-the-real-libraries).

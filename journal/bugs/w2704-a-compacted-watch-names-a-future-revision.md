@@ -1,14 +1,15 @@
-# W2704: a compacted watch names a future revision
+# W2704: a compacted watch named a future revision
 
-**Status: open.** A test of crowds of clients found it, at 5d6fa5e9. No fix has been tried.
+**Status: fixed.** A test of crowds of clients found it, at 5d6fa5e9.
 
-**How it shows.** Records of the log service have pushed the last change of a key out of the log. At revision 4, a watch from 2 then ends with `compact_revision` 5. A client that lists afresh there is told
-"future revision" until somebody writes a key. It is the symptom of [W442](w442-the-current-revision-was-compacted.md) on another path.
+**How it showed.** Records of the log service had pushed the last change of a key out of the log. At revision 4, a watch from 2 then ended with `compact_revision` 5. A client that listed afresh there was told
+"future revision" until somebody wrote a key. It is the symptom of [W442](w442-the-current-revision-was-compacted.md) on another path.
 
-**What helps.** List with no revision.
+**Cause.** The watch was told the first revision whose events are in the log, and there was none yet.
 
-**Cause,** by reading. `oldest_start` in `kv/src/watch/catch_up.rs` makes its exception only for a watcher that is at the current revision. Any other gets `first_event_from`.
+**Fix.** It is told the current revision. A watch from that very revision is still sent to the next, if its keys changed there and the change is gone. Many clients watch again from
+`compact_revision`, and would otherwise ask the same without end.
 
-**Lead.** Name the current revision whenever a watch could start there.
+**Cost.** None.
 
-**Test,** expected to fail: [`w2704_a_compacted_watch_names_a_future_revision`](../../bug-tests/open/w2704_a_compacted_watch_names_a_future_revision.py).
+**Tests.** `a_compacted_watch_is_sent_to_a_revision_that_exists_unless_it_began_at_the_newest`, and [`w2704_a_compacted_watch_names_a_future_revision`](../../bug-tests/fixed/w2704_a_compacted_watch_names_a_future_revision.py).

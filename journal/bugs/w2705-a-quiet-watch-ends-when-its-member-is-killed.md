@@ -1,14 +1,15 @@
-# W2705: a quiet watch ends when its member is killed
+# W2705: a quiet watch ended when its member was killed
 
-**Status: open.** The fix of [W1541](w1541-a-restart-ended-quiet-watches.md) leaves it, and a test of suspected bugs showed it on real processes, at 5d6fa5e9. No fix has been tried.
+**Status: fixed.** The fix of [W1541](w1541-a-restart-ended-quiet-watches.md) left it, and a test of suspected bugs showed it on real processes, at 5d6fa5e9.
 
-**How it shows.** A watch without `progress_notify` is quiet while the log moves past its place. Its member is killed. The watch then ends as "compacted", although it missed nothing and nobody compacted.
-After SIGTERM it goes on.
+**How it showed.** A watch without `progress_notify` was quiet while the log moved past its place. Its member was killed. The watch then ended as "compacted", although it had missed nothing and nobody had compacted.
 
-**What helps.** Set `progress_notify`.
+**Cause.** A client resumes after its last message, and nothing but the log said what had changed since.
 
-**Cause.** A client resumes after its last message, and only a clean stop tells such a watch its position.
+**Fix.** The store keeps [footprints](../quiet-watches.md), which say roughly which keys changed when. A watch goes on from a trimmed place if they show that it has missed nothing, or if its one key is older than that place.
+Footprints are kept from the first election at version 5. [W2900](w2900-a-quiet-prefix-among-busy-ones-ends-at-a-kill.md) is what they cannot show.
 
-**Lead.** Send progress before the place is trimmed. That would make [W2703](w2703-a-clean-stop-sends-progress-that-nobody-needs.md) worse.
+**Cost.** Each change takes a search among at most 384 marks. A checkpoint, and each section of an index, grows by at most 75 kB.
 
-**Test,** expected to fail: [`w2705_a_quiet_watch_ends_when_its_member_is_killed`](../../bug-tests/open/w2705_a_quiet_watch_ends_when_its_member_is_killed.py).
+**Tests.** `a_watch_goes_on_from_a_trimmed_place_if_and_only_if_it_has_missed_nothing`, `no_change_is_hidden_and_a_copy_that_is_loaded_stays_the_same`, and [`w2705_a_quiet_watch_ends_when_its_member_is_killed`](../../bug-tests/fixed/w2705_a_quiet_watch_ends_when_its_member_is_killed.py).
+The simulator's watchers, and the store's random ones, start from old revisions and must miss nothing. The planted bugs are `no-footprints` and `a-footprint-is-overlooked`.

@@ -1261,3 +1261,10 @@ The seed is most likely a case of [H2262](../bugs/h2262-a-forgotten-term-makes-a
 ## A backup of the last revision before a gap
 
 `a_backup_of_a_revision_that_a_blackout_took_is_kept` demanded that such a backup is deleted. It may hold the only copy of a lease or a user, so the test now demands that it stays, and that the one before it goes.
+
+## Progress after a watch's own event
+
+`progress_is_told_only_to_quiet_watchers_and_never_while_one_starts_in_the_future` demanded progress at the revision of the watch's last event, which is [W2700](../bugs/w2700-a-clean-stop-repeats-a-go-watchers-last-event.md).
+It now writes another key first, and makes the same demands. The planted bug `no-last-progress` is now caught by a test of the store, since the watches of the story on real processes no longer need that message.
+
+`a_lost_node_fetches_a_manifest` cuts a checkpoint at its manifest. Footprints have made the first chunk one block longer, so it cuts one block later.

@@ -439,6 +439,8 @@ pub struct Watch {
     pub no_deletes: bool,
     /// While there are no events, say periodically how far the watch has got.
     pub progress_notify: bool,
+    /// Its client takes a confirmation whose revision is below `start` to mean that `start` lies in the future.
+    pub compares_confirmation: bool,
     /// Who asks. The watch lasts only for as long as they may read `keys`.
     pub credential: Credential,
     /// A key that they must also be allowed to write, for as long.

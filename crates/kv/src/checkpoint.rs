@@ -5,6 +5,7 @@
 //!              and, after a forced recovery or a restore, or if more follows: history_began log_began
 //!              and, from version 2, if there is a gap or one is due: leaps_in_doubt count (after end)*
 //!              and, from version 5, if there has been a resumption: count (after last)* count (term nonce kept_to)*
+//!              and, from version 5, all of those and the footprints: since, and twice: count (stem is_prefix first last)*
 //! then         2 (lease ttl deadline fresh)*       in order of id; `fresh` is 0, or 1 + the margin
 //! then         3 (revision offset body)*            in order of key
 //! then         4 change*                           roles, users and tokens, as in `auth/change.rs`
@@ -16,6 +17,7 @@
 use crate::api::{LeaseId, Margin, Revision};
 use crate::auth::{Auth, Change};
 use crate::codec::{Malformed, Sink, Source};
+use crate::footprints::Footprints;
 use crate::gaps::Gaps;
 use crate::leases::{Lease, MAX_TTL_SECONDS};
 use crate::record::Record;
@@ -64,13 +66,16 @@ impl Store {
         summary.number(self.auth.count());
         self.auth.encode_summary(&mut summary);
         self.trim_units.encode(&mut summary);
-        let has_gaps = self.gaps != Gaps::default();
+        let has_gaps = self.gaps != Gaps::default() || self.footprints.is_some();
         if self.history_began.0 > 0 || has_gaps {
             summary.signed(self.history_began.0);
             summary.number(self.log_began);
         }
         if has_gaps {
-            self.gaps.encode(&mut summary);
+            self.gaps.encode(self.footprints.is_none(), &mut summary);
+        }
+        if let Some(footprints) = &self.footprints {
+            footprints.encode(&mut summary);
         }
 
         let leases = cut(self.leases.by_id.clone().into_items(), LEASES, chunk_bytes, |lease, out| {
@@ -186,6 +191,9 @@ impl Loader {
                 }
                 if !from.is_empty() {
                     store.gaps = Gaps::decode(from)?;
+                }
+                if !from.is_empty() {
+                    store.footprints = Some(Footprints::decode(from)?);
                 }
             }
             (LEASES, Some(_)) if self.keys.is_empty() => {

@@ -215,6 +215,7 @@ impl<'a> Execution<'a> {
         if self.replaced.inline_bytes > MAX_INLINE_BYTES {
             self.effects.changes.iter_mut().for_each(|(_, prev)| *prev = PrevVersion::Forgotten);
         }
+        self.store.footprints = None;
         self.store.conclude(&self.effects);
         self.effects
     }

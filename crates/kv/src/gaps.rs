@@ -110,11 +110,17 @@ impl Gaps {
         self.list.iter().find(|gap| gap.after == last).map(|gap| gap.end)
     }
 
-    pub fn encode(&self, out: &mut Vec<u8>) {
+    /// Whether `revision` may lie in or before a gap that is no longer listed.
+    pub fn may_have_forgotten(&self, revision: Revision) -> bool {
+        self.list.len() == MAX_GAPS && revision < self.list[0].after
+    }
+
+    /// Its second half is left out if that is empty and nothing follows it.
+    pub fn encode(&self, is_last: bool, out: &mut Vec<u8>) {
         out.number(self.leaps_in_doubt.into());
         out.number(self.list.len() as u64);
         self.list.iter().flat_map(|gap| [gap.after, gap.end]).for_each(|revision| out.signed(revision.0));
-        if !self.resumptions.is_empty() {
+        if !self.resumptions.is_empty() || !is_last {
             out.number(self.in_doubt.len() as u64);
             self.in_doubt.iter().flat_map(|&(after, last)| [after, last]).for_each(|it| out.signed(it.0));
             out.number(self.resumptions.len() as u64);

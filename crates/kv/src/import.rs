@@ -13,7 +13,7 @@ impl Store {
     /// revision is raised to `revision`, and nothing before that can be read or watched.
     pub fn detach_from_log(&mut self, revision: Revision) {
         self.revision = self.revision.max(revision);
-        (self.era, self.gaps) = Default::default();
+        (self.era, self.gaps, self.footprints) = Default::default();
         // A token from one cluster must not open another.
         Arc::make_mut(&mut self.auth).forget_tokens();
         self.end_history();

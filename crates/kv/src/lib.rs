@@ -23,6 +23,7 @@ mod deletions;
 mod effects;
 mod execute;
 mod filling;
+mod footprints;
 mod gaps;
 mod import;
 mod index;

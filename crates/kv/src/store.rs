@@ -4,6 +4,7 @@ use crate::api::{Command, Credential, Error, Keys, LeaseId, Resource, Revision};
 use crate::auth::{Auth, Grants};
 use crate::codec::Malformed;
 use crate::effects::{Action, Effects, PrevVersion};
+use crate::footprints::Footprints;
 use crate::gaps::{Gaps, Resumed, RevisionGap};
 use crate::leases::Leases;
 use crate::meter::Meter;
@@ -35,6 +36,8 @@ pub struct Store {
     pub(crate) compacted: Revision,
     pub(crate) trim_units: TrimUnits,
     pub(crate) gaps: Gaps,
+    /// Only a store that applies entries keeps them, and only since [`Store::keep_footprints`].
+    pub(crate) footprints: Option<Footprints>,
     /// The last era that was begun, or zero.
     pub(crate) era: u32,
     /// The revision of the last forced recovery or restore, or zero.
@@ -55,6 +58,7 @@ impl Default for Store {
             compacted: Revision(-1),
             trim_units: TrimUnits::default(),
             gaps: Gaps::default(),
+            footprints: None,
             era: 0,
             history_began: Revision(0),
             log_began: 0,
@@ -242,6 +246,34 @@ impl Store {
         self.gap_at(start).filter(|gap| start.0 > gap.after.0 + 1).map_or(start, |gap| gap.end)
     }
 
+    /// Where a watch of `keys` from `start` can go on without missing an event. That is later than `start` only if the log has
+    /// lost that revision, and the keys are known to have been quiet. What clients compacted, or a gap skipped, stays gone.
+    pub(crate) fn after_quiet_time(&self, keys: &Keys, start: Revision) -> Revision {
+        if !self.has_only_trimmed(start) {
+            return start;
+        }
+        // The first revision of a history has no events.
+        let start = start.max(Revision(self.history_began.0.max(1) + 1));
+        let is_unchanged =
+            keys.is_single() && self.keys.get(&keys.key).is_some_and(|it| it.revision() < start);
+        let first_change = match &self.footprints {
+            _ if is_unchanged => None,
+            Some(footprints) => footprints.first_change(keys, start),
+            None => Some(start),
+        };
+        first_change.unwrap_or(Revision(self.revision.0 + 1))
+    }
+
+    /// Whether a watch from `start` has lost its place in the log, and would have been served by a longer one.
+    fn has_only_trimmed(&self, start: Revision) -> bool {
+        let (seen, floor) = (Revision(start.0 - 1), self.trim_units.floor);
+        (self.compacted..=floor).contains(&start)
+            && floor != self.history_began
+            && self.gap_at(start).is_none_or(|gap| seen == gap.after)
+            && self.gaps.end_after_doubt_of(seen).is_none()
+            && !self.gaps.may_have_forgotten(seen)
+    }
+
     /// Whether the log has the entry of the current revision. What that replaced may be gone.
     pub(crate) fn logs_last_change(&self) -> bool {
         self.trim_units.oldest().is_none_or(|unit| unit.revision < self.revision)
@@ -289,8 +321,16 @@ impl Store {
             }
             observe(Change { record: record.clone(), previous });
         }
+        if let Some(footprints) = &mut self.footprints {
+            footprints.note(effects.changes.iter().map(|(record, _)| record.key()), effects.revision);
+        }
         self.conclude(effects);
         Ok(())
+    }
+
+    /// From now on, remembers which keys change for longer than the log does. Checkpoints then need version 5.
+    pub fn keep_footprints(&mut self) {
+        self.footprints.get_or_insert_with(|| Footprints::after(self.revision));
     }
 
     /// Restarts the countdown of leases, as etcd does. Call it at the first entry of each new leader.
@@ -306,6 +346,9 @@ impl Store {
     /// Notes that the log before `to` is no longer kept, and with it the history that it held.
     pub fn apply_trim(&mut self, to: LogOffset) {
         self.trim_units.trim(to, self.revision);
+        if let Some(footprints) = &mut self.footprints {
+            footprints.age(self.trim_units.floor);
+        }
     }
 
     /// Compacts every old revision, so that no later entry refers to an earlier one.
@@ -313,6 +356,7 @@ impl Store {
         (self.compacted, self.history_began) = (self.revision, self.revision);
         self.trim_units = TrimUnits::after(self.revision);
         self.gaps = self.gaps.without_revisions();
+        self.footprints = self.footprints.take().map(|_| Footprints::after(self.revision));
     }
 
     /// Puts or deletes one key, and returns the version that it had.

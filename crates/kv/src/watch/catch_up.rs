@@ -170,8 +170,13 @@ impl Watchers {
             let watcher = self.watchers.get_mut(&number).expect("it was ready");
             let (stream_id, watch) = (watcher.stream, watcher.watch.id);
             let stream = self.streams.get_mut(&stream_id).expect("a watcher ends with its stream");
+            let owed_from = watcher.next;
+            watcher.next = store.after_quiet_time(&watcher.watch.keys, owed_from);
             let oldest = watcher.oldest_start(store, recent);
             if watcher.next < oldest {
+                // Clients list afresh at that revision, or watch from it. So it must exist, unless it would then be no later.
+                let oldest = oldest.min(store.revision.max(Revision(owed_from.0 + 1)));
+                watcher.next = owed_from;
                 self.end(number, WatchNews::Compacted { watch, oldest });
                 continue;
             }

@@ -6,7 +6,8 @@
 //! changes in memory, or from a [`CatchUp`] that the caller reads from the log.
 //!
 //! Clients and proxies resume after the revision of the last message that they got, of whatever kind. So a message about a watch
-//! carries that watch's [`position`], and never simply the store's revision.
+//! carries that watch's [`position`], and never simply the store's revision. A quiet watch needs no message to
+//! keep its place, since the store's footprints show that it has missed nothing.
 
 mod catch_up;
 mod fan_out;
@@ -114,8 +115,8 @@ struct Watcher {
     gathered: (Vec<Arc<Change>>, u64),
     /// It has had no events since the last periodic progress.
     quiet: bool,
-    /// The revision in its confirmation, or in its last message with events.
-    told: Revision,
+    /// Where a client would resume that has had no progress: at its start, or after its last event.
+    place: Revision,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -268,17 +269,19 @@ impl Watchers {
     }
 
     /// Before the streams are ended: tells watchers how far they are, since clients resume after their last message.
-    /// A client that did not ask for such messages gets one only if `store` has dropped history, and may soon drop its place.
+    /// One that did not ask for such messages gets one only if its watch would otherwise be ended as compacted.
     pub fn notify_last_progress(&mut self, store: &Store) {
-        let oldest = store.first_event_from(Revision(0));
-        let safe_from = if oldest.0 > 1 { Revision(oldest.0.midpoint(self.revision.0)) } else { Revision(0) };
-        self.notify(|watcher| watcher.watch.progress_notify || watcher.told < safe_from);
+        self.notify(|&mut Watcher { ref watch, place, .. }| {
+            let next = store.after_quiet_time(&watch.keys, place);
+            watch.progress_notify || next < store.first_event_from(next)
+        });
     }
 
     fn notify(&mut self, mut is_wanted: impl FnMut(&mut Watcher) -> bool) {
         let mut due = Vec::new();
         for watcher in self.watchers.values_mut() {
-            let current = watcher.state == State::Synced && watcher.watch.start <= self.revision;
+            // Older Go libraries resume at the revision of such a message, so it must not be that of an event.
+            let current = watcher.state == State::Synced && watcher.place <= self.revision;
             let room = !self.room.is_full(&self.streams[&watcher.stream]);
             if is_wanted(watcher) && current && room {
                 due.push((watcher.stream, watcher.watch.id));
@@ -312,10 +315,11 @@ impl Watchers {
         }
         self.numbered += 1;
         stream.watchers.insert(watch.id, self.numbered);
-        self.send(stream_id, watch.start, WatchNews::Created(watch.id));
+        let owed_from = if watch.compares_confirmation { NOW } else { watch.start };
+        self.send(stream_id, owed_from, WatchNews::Created(watch.id));
 
         let next = if watch.start.0 == 0 { Revision(self.revision.0 + 1) } else { watch.start };
-        let id = watch.id;
+        let (id, place) = (watch.id, if watch.start == NOW { self.revision } else { next });
         let watcher = Watcher {
             stream: stream_id,
             watch,
@@ -324,7 +328,7 @@ impl Watchers {
             lacking: Revision(0),
             gathered: (Vec::new(), 0),
             quiet: true,
-            told: position(next, self.revision),
+            place,
         };
         self.watchers.insert(self.numbered, watcher);
         self.resume(self.numbered, next);
@@ -430,12 +434,14 @@ impl Watcher {
     ) -> Option<Delivery> {
         let (events, weight) = std::mem::take(&mut self.gathered);
         self.quiet = false;
-        (!events.is_empty()).then(|| {
-            self.told = position(next, now);
-            let Watch { id: watch, prev_kv, .. } = self.watch;
-            let left_in_log = left_in_log.filter(|_| prev_kv).cloned();
-            let news = WatchNews::Events { watch, prev_kv, events, left_in_log };
-            Delivery { stream: self.stream, response: WatchResponse { revision: self.told, news }, weight }
+        self.place = Revision(events.last()?.record.revision().0 + 1);
+        let Watch { id: watch, prev_kv, .. } = self.watch;
+        let left_in_log = left_in_log.filter(|_| prev_kv).cloned();
+        let news = WatchNews::Events { watch, prev_kv, events, left_in_log };
+        Some(Delivery {
+            stream: self.stream,
+            response: WatchResponse { revision: position(next, now), news },
+            weight,
         })
     }
 }

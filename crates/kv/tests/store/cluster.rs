@@ -102,6 +102,12 @@ impl Cluster {
         self.commit(effects);
     }
 
+    /// As from version 5. To be called before the first entry.
+    pub fn keep_footprints(&mut self) {
+        self.follower.keep_footprints();
+        self.files = Files::new(&self.follower);
+    }
+
     /// As far as is allowed.
     pub fn trim(&mut self) {
         if let Some(to) = self.leader.trim_points().last().map(|(unit, _)| unit.start).filter(|&to| to > 0) {

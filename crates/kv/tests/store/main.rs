@@ -9,6 +9,7 @@ mod model;
 mod old_revisions;
 mod permissions;
 mod random;
+mod resuming;
 mod stories;
 mod version_1;
 mod watches;

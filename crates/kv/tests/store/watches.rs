@@ -101,6 +101,7 @@ impl Watching {
             no_puts: random.one_in(6),
             no_deletes: random.one_in(6),
             progress_notify: false,
+            compares_confirmation: false,
             writes: None,
             client: 0,
             connection: 0,
@@ -148,6 +149,9 @@ fn watch_at_random(goes_cold: bool) {
     for seed in 0..60 {
         let (mut run, watchers, clients) = (Run::new(seed), Watchers::new(WINDOW), BTreeMap::new());
         run.reloads = !goes_cold;
+        if seed % 2 == 0 {
+            run.cluster.keep_footprints();
+        }
         let mut test =
             Watching { run, watchers, clients, unsent: [0; 3], reading: None, reads_of_the_log: 0 };
         for _ in 0..2500 {
@@ -174,7 +178,7 @@ fn watch_at_random(goes_cold: bool) {
     }
 }
 
-fn exchange(cluster: &Cluster, watchers: &mut Watchers, requests: Vec<WatchRequest>) -> Vec<WatchNews> {
+pub fn exchange(cluster: &Cluster, watchers: &mut Watchers, requests: Vec<WatchRequest>) -> Vec<WatchNews> {
     watchers.advance(&cluster.follower, &cluster.recent);
     requests.into_iter().for_each(|request| watchers.handle_request(0, request));
     watchers.advance(&cluster.follower, &cluster.recent);
@@ -229,6 +233,8 @@ fn progress_is_told_only_to_quiet_watchers_and_never_while_one_starts_in_the_fut
     let news =
         exchange(&cluster, &mut watchers, vec![WatchRequest::Cancel(WatchId(2)), WatchRequest::Progress]);
     assert_eq!(news[1..], [WatchNews::Canceled(WatchId(2)), WatchNews::Progress(None)]);
+    cluster.op(put("b", "")).unwrap();
+    exchange(&cluster, &mut watchers, Vec::new());
     for expected in [vec![], vec![WatchNews::Progress(Some(WatchId(1)))]] {
         watchers.notify_progress();
         assert_eq!(exchange(&cluster, &mut watchers, Vec::new()), expected);

@@ -2,7 +2,7 @@
 
 use super::backups::Backups;
 use super::landmarks::Landmarks;
-use caulk_consensus::{EntryId, Index, LeaderId, Offset, leaps_in_doubt};
+use caulk_consensus::{EntryId, Index, LeaderId, Offset, Version, leaps_in_doubt};
 use caulk_kv::{Change, Deletions, Effects, Malformed, Record, Store, Trail};
 use caulk_storage::{BULKY_BYTES, Content, Entry};
 use std::collections::VecDeque;
@@ -127,6 +127,9 @@ impl State {
         match &entry.content {
             Content::Opening(version) => {
                 self.store.apply_leader_change();
+                if *version >= Version::FIFTH {
+                    self.store.keep_footprints();
+                }
                 self.store.apply_doubt(leaps_in_doubt(
                     self.at.leader_id.term,
                     entry.id.leader_id.term,

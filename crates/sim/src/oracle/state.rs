@@ -1,7 +1,7 @@
 //! The state that the committed log leads to, with no checkpoint and no index on the way.
 
 use super::Oracle;
-use caulk_consensus::{EntryId, Index, leaps_in_doubt};
+use caulk_consensus::{EntryId, Index, Version, leaps_in_doubt};
 use caulk_node::kv::{Effects, Store};
 use caulk_storage::Content;
 
@@ -13,6 +13,9 @@ impl Oracle {
             match &entry.content {
                 Content::Opening(version) => {
                     store.apply_leader_change();
+                    if *version >= Version::FIFTH {
+                        store.keep_footprints();
+                    }
                     store.apply_doubt(leaps_in_doubt(
                         entry.parent.leader_id.term,
                         entry.id.leader_id.term,

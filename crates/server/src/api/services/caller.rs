@@ -41,6 +41,8 @@ pub struct Caller {
     pub source: Source,
     /// A change of members is to be made only while the leader has this [`standing`](caulk_node::Status::standing).
     pub provided: Option<u64>,
+    /// It names gRPC's library for C++ as its user agent. Only streams are told.
+    pub is_cpp: bool,
     /// Keeps the token from ending while the call lasts.
     _token: Option<TokenUse>,
     /// The token itself, if this call renews it.
@@ -58,6 +60,7 @@ impl Caller {
             client: Arc::default(),
             source: std::net::SocketAddr::from(([0; 4], 0)).into(),
             provided: None,
+            is_cpp: false,
             _token: None,
             token_text: None,
             tokens: Arc::new(TokensInUse::new(args.token_ttl())),

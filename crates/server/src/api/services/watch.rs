@@ -4,7 +4,7 @@
 //! holds up its own stream and nothing else. Each watch is charged to its client's source for as long as it lasts.
 
 use super::events::{Completed, Response, complete, size_if_small, split};
-use super::{Answer, Backend, Piece, errors};
+use super::{Answer, Backend, Caller, Piece, errors};
 use crate::admission::Claim;
 use crate::proto::etcdserverpb::watch_create_request::FilterType;
 use crate::proto::etcdserverpb::{self as pb, watch_request::RequestUnion};
@@ -127,7 +127,8 @@ impl Session {
         let request = match request.request_union {
             Some(RequestUnion::CreateRequest(create)) => {
                 let (wants_fragments, start) = (create.fragment, Revision(create.start_revision));
-                let (request, claim) = self.backend.create_watch(watch_of(create)).await?.unzip();
+                let (request, claim) =
+                    self.backend.create_watch(watch_of(create, &self.backend.caller)).await?.unzip();
                 self.creating
                     .push_back(claim.map(|_claim| Admitted { wants_fragments, _claim }).ok_or(start));
                 let Some(request) = request else { return Ok(()) };
@@ -213,7 +214,7 @@ pub(super) async fn receive(receiver: &mut WatchReceiver) -> Answer<kv::WatchRes
     }
 }
 
-fn watch_of(create: pb::WatchCreateRequest) -> kv::Watch {
+fn watch_of(create: pb::WatchCreateRequest, caller: &Caller) -> kv::Watch {
     let filters = |filter: FilterType| create.filters.contains(&filter.into());
     kv::Watch {
         id: WatchId(create.watch_id),
@@ -222,6 +223,8 @@ fn watch_of(create: pb::WatchCreateRequest) -> kv::Watch {
         no_puts: filters(FilterType::Noput),
         no_deletes: filters(FilterType::Nodelete),
         progress_notify: create.progress_notify,
+        // No one revision suits both etcd-cpp-apiv3, which never asks for progress, and the libraries that resume after it.
+        compares_confirmation: caller.is_cpp && !create.progress_notify,
         keys: Keys { key: create.key, end: create.range_end },
         ..kv::Watch::default()
     }

@@ -146,6 +146,12 @@ impl Transports {
             let standing = hexadecimal(&PROVIDED_HEADER, standing, "a leader's standing")?;
             Arc::make_mut(&mut backend).caller.provided = Some(standing);
         }
+        let is_cpp = |agent: &str| agent.contains("grpc-c++/");
+        if call.waits_for_others
+            && headers.get(http::header::USER_AGENT).and_then(|it| it.to_str().ok()).is_some_and(is_cpp)
+        {
+            Arc::make_mut(&mut backend).caller.is_cpp = true;
+        }
         let deadline = Deadline::of(headers)?;
         let came_at = deadline.map(|_| self.client.lag.came_at(Instant::now()));
         Ok(Head { backend, needs_leader, deadline, came_at })

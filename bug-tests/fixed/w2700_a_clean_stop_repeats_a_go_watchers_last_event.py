@@ -1,7 +1,6 @@
 """A watcher of etcd's Go library 3.5.1 asks for progress, and gets one event. Its member is restarted cleanly.
 
-What happens: the member's last message has that event's revision. The library resumes at it, and gets the event again.
-What should: each event comes once, as from etcd.
+That library resumes at the revision of a progress message, and not after it. Each event must still come once, as from etcd.
 """
 
 import signal

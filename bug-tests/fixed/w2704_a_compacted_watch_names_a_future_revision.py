@@ -1,7 +1,6 @@
 """Records of the log service push the last change of a key out of the log. A watch then starts at an older revision.
 
-What happens: its `compact_revision` is one above the store's, so a list at that revision is told "future revision".
-What should: the keys can be read at that revision, as in etcd.
+It must be possible to read the keys at its `compact_revision`, as in etcd.
 """
 
 import os

@@ -1,4 +1,4 @@
-"""`etcdctl watch` follows a quiet key while the log moves on. Its member is killed, and restarts.
+"""`etcdctl watch` follows one quiet prefix among a thousand busy ones, while the log moves on. Its member is killed, and restarts.
 
 What happens: the watch ends as "compacted", although it missed nothing and nobody compacted.
 What should: it gets the next event, as it does after a clean stop.
@@ -9,19 +9,19 @@ from plumbing.power import need
 from plumbing.watching import SHORT_LOG, watch_with_etcdctl
 
 c = Cluster(1, SHORT_LOG).found()
-printed = watch_with_etcdctl(c, 1, "quiet")
-need(c.put(1, "quiet", "first") and until(lambda: "first" in printed()), "an event")
-later = need(c.put(1, "busy") and c.put(1, "busy"), "later writes")
+printed = watch_with_etcdctl(c, 1, "jobs/500/", "--prefix")
+need(c.put(1, "jobs/500/state", "first") and until(lambda: "first" in printed()), "an event")
+later = need([c.put(1, f"jobs/{n:03}/state") for n in range(1000) if n != 500][-1], "later writes")
 
 
 def is_trimmed():
     c.write_megabytes(1, 1)
-    return "compacted" in c.call(1, "/v3/kv/range", {"key": b64("quiet"), "revision": later}).get("message", "")
+    return "compacted" in c.call(1, "/v3/kv/range", {"key": b64("jobs"), "revision": later}).get("message", "")
 
 
 need(until(is_trimmed, 60), "a trimmed log")
 c.kill(1)
 c.start(1)
-need(until(lambda: c.put(1, "quiet", "second")), "a write after the restart")
+need(until(lambda: c.put(1, "jobs/500/state", "second")), "a write after the restart")
 need(until(lambda: "second" in printed() or "compacted" in printed()), "a watch that is resumed")
 judge("second" not in printed(), f"it printed: {printed()}")

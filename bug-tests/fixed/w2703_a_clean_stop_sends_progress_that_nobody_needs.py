@@ -1,7 +1,6 @@
 """A watcher has not asked for progress. History from before its place is compacted, and its member stops cleanly.
 
-What happens: it gets a message with no event, although it could resume where it is. A program that expects an event crashes.
-What should: it gets none, as from etcd.
+It must get no message without an event, as from etcd. A program that expects one would crash.
 """
 
 import signal

@@ -1,0 +1,133 @@
+//! What a watch is told before its stream ends, and where it goes on afterwards.
+
+use crate::cluster::{Cluster, load};
+use crate::commands::{delete, keys, put};
+use crate::watches::exchange;
+use caulk_kv::*;
+
+fn create(keys: Keys, start: i64, progress_notify: bool) -> Vec<WatchRequest> {
+    vec![WatchRequest::Create(Watch { keys, start: Revision(start), progress_notify, ..Watch::default() })]
+}
+
+/// Trims away every change so far.
+fn trim(cluster: &mut Cluster) {
+    (0..4).for_each(|_| cluster.begin_trim_unit());
+    cluster.trim();
+    cluster.recent.shrink_to(0);
+}
+
+/// `quiet/a` is written at revision 2. `gone/a` is written at 3, and deleted at 4. `busy` is written at 5 and 6.
+fn with_trimmed_history(keeps_footprints: bool) -> Cluster {
+    let mut cluster = Cluster::new();
+    if keeps_footprints {
+        cluster.keep_footprints();
+    }
+    for op in [put("quiet/a", ""), put("gone/a", ""), delete("gone/a", ""), put("busy", ""), put("busy", "")]
+    {
+        cluster.op(op).unwrap();
+    }
+    trim(&mut cluster);
+    cluster.follower = load(cluster.follower.chunks(64)).unwrap();
+    cluster
+}
+
+/// The revisions of its events, or the one that it is told is the oldest.
+fn resume(cluster: &Cluster, keys: Keys, start: i64) -> Result<Vec<i64>, i64> {
+    match &exchange(cluster, &mut Watchers::new(1000), create(keys, start, false))[1..] {
+        [] => Ok(Vec::new()),
+        [WatchNews::Events { events, .. }] => Ok(events.iter().map(|it| it.record.revision().0).collect()),
+        [WatchNews::Compacted { oldest, .. }] => Err(oldest.0),
+        news => panic!("{news:?}"),
+    }
+}
+
+/// W2705.
+#[test]
+fn a_watch_goes_on_from_a_trimmed_place_if_and_only_if_it_has_missed_nothing() {
+    let mut cluster = with_trimmed_history(true);
+    ["quiet/a", "never/a", "gone/a"].into_iter().for_each(|key| _ = cluster.op(put(key, "")));
+    let prefix = |name: &str, start| resume(&cluster, keys(&format!("{name}/"), &format!("{name}0")), start);
+    assert_eq!([2, 3].map(|start| prefix("quiet", start)), [Err(7), Ok(vec![7])]);
+    assert_eq!([3, 4, 5].map(|start| prefix("gone", start)), [Err(7), Err(7), Ok(vec![9])]);
+    assert_eq!([prefix("never", 1), prefix("other", 1)], [Ok(vec![8]), Ok(vec![])]);
+    assert_eq!(resume(&cluster, Keys::all(), 6), Err(7));
+
+    cluster.run(&Command::Compact(Revision(7))).unwrap();
+    assert_eq!(resume(&cluster, keys("other", ""), 6), Err(7));
+}
+
+#[test]
+fn without_footprints_only_a_key_that_exists_shows_that_it_was_quiet() {
+    let cluster = with_trimmed_history(false);
+    let watches =
+        [(keys("quiet/a", ""), 3), (keys("quiet/a", ""), 2), (keys("gone/a", ""), 4), (keys("q", "r"), 3)];
+    assert_eq!(
+        watches.map(|(keys, start)| resume(&cluster, keys, start)),
+        [Ok(vec![]), Err(6), Err(6), Err(6)]
+    );
+}
+
+/// W2704.
+#[test]
+fn a_compacted_watch_is_sent_to_a_revision_that_exists_unless_it_began_at_the_newest() {
+    let cluster = with_trimmed_history(true);
+    assert_eq!([2, 6].map(|start| resume(&cluster, keys("busy", ""), start)), [Err(6), Err(7)]);
+}
+
+/// W2700.
+#[test]
+fn progress_never_has_the_revision_of_the_watchs_last_event() {
+    let (mut cluster, mut watchers) = (Cluster::new(), Watchers::new(1000));
+    exchange(&cluster, &mut watchers, create(keys("a", ""), 0, true));
+    for (key, messages) in [("a", 0), ("b", 3)] {
+        cluster.op(put(key, "")).unwrap();
+        exchange(&cluster, &mut watchers, Vec::new());
+        watchers.notify_last_progress(&cluster.follower);
+        (0..2).for_each(|_| watchers.notify_progress());
+        assert_eq!(exchange(&cluster, &mut watchers, Vec::new()).len(), messages);
+    }
+}
+
+/// W2703 and W1541.
+#[test]
+fn a_stop_sends_progress_that_was_not_asked_for_only_to_a_watch_that_would_be_ended_without_it() {
+    let messages = |keeps_footprints, compacts| {
+        let (mut cluster, mut watchers) = (Cluster::new(), Watchers::new(1000));
+        if keeps_footprints {
+            cluster.keep_footprints();
+        }
+        exchange(&cluster, &mut watchers, create(keys("q", "r"), 0, false));
+        (0..5).for_each(|_| _ = cluster.op(put("busy", "")));
+        exchange(&cluster, &mut watchers, Vec::new());
+        trim(&mut cluster);
+        if compacts {
+            cluster.run(&Command::Compact(Revision(6))).unwrap();
+        }
+        watchers.notify_last_progress(&cluster.follower);
+        exchange(&cluster, &mut watchers, Vec::new()).len()
+    };
+    assert_eq!([messages(true, false), messages(true, true), messages(false, false)], [0, 1, 1]);
+}
+
+/// W2702.
+#[test]
+fn a_client_that_compares_the_confirmation_with_its_start_is_told_the_stores_revision() {
+    let (mut cluster, mut watchers) = (Cluster::new(), Watchers::new(1000));
+    (0..8).for_each(|_| _ = cluster.op(put("a", "")));
+    watchers.advance(&cluster.follower, &cluster.recent);
+    let confirmed = [false, true].map(|compares_confirmation| {
+        let watch =
+            Watch { keys: keys("a", ""), start: Revision(4), compares_confirmation, ..Watch::default() };
+        watchers.handle_request(0, WatchRequest::Create(watch));
+        watchers.poll().unwrap().response.revision.0
+    });
+    assert_eq!(confirmed, [3, 9]);
+}
+
+#[test]
+fn footprints_are_written_and_read_as_ever() {
+    let mut cluster = with_trimmed_history(true);
+    (0..1000).for_each(|key| _ = cluster.op(put(&format!("many/{}", key * 7919 % 10_007), "")));
+    let summary = cluster.follower.chunks(128).take(1);
+    caulk_fixtures::pin_each("version-5/footprint-chunks.txt", (1..).zip(summary));
+}
