@@ -94,6 +94,11 @@ impl Cap {
         self.update(|schedule| schedule.bytes)
     }
 
+    /// Nobody takes a turn during this `work`. A process that was paused while it took one would hold up the whole group.
+    pub fn hold<T>(&self, work: impl FnOnce() -> T) -> io::Result<T> {
+        self.update(|_| work())
+    }
+
     /// Takes a turn, and returns how long it is until that ends.
     pub fn reserve(&self, purpose: Use, bytes: usize, now: Duration) -> io::Result<Duration> {
         self.update(|schedule| schedule.reserve(purpose, bytes, now))

@@ -4,7 +4,7 @@
 //! harness ends, the pipe closes, and the shell kills its group: our children, and nothing else.
 
 use anyhow::{Context, Result};
-use rustix::process::{Pid, Signal, kill_process, kill_process_group};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, kill_process_group, waitid};
 use std::ffi::OsStr;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -32,10 +32,15 @@ impl Default for ProcessGroup {
 }
 
 impl ProcessGroup {
-    /// SIGSTOP, but not for the shell, which must still notice the end of the harness.
-    pub fn pause(&self) -> Result<()> {
+    /// SIGSTOP, but not for the shell, which must still notice the end of the harness. Returns once these `children` stand still.
+    pub fn pause(&self, children: &[u32]) -> Result<()> {
         kill_process_group(Pid::from_child(&self.reaper), Signal::STOP)?;
-        Ok(kill_process(Pid::from_child(&self.reaper), Signal::CONT)?)
+        kill_process(Pid::from_child(&self.reaper), Signal::CONT)?;
+        for &child in children {
+            let pid = Pid::from_raw(child.try_into()?).context("no such process")?;
+            waitid(WaitId::Pid(pid), WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT)?;
+        }
+        Ok(())
     }
 
     pub fn resume(&self) -> Result<()> {

@@ -69,6 +69,12 @@ impl<'a> Caps<'a> {
         Ok(self.machine.iter().zip(due).try_for_each(|(cap, &(_, speed))| cap.change_disk(speed))?)
     }
 
+    /// See [`Cap::hold`].
+    pub fn hold(&self, work: impl FnOnce() -> Result<()>) -> Result<()> {
+        let work: Box<dyn FnOnce() -> Result<()> + '_> = Box::new(work);
+        self.all().fold(work, |work, cap| Box::new(move || cap.hold(work)?))()
+    }
+
     pub fn lift(&self) -> Result<()> {
         Ok(self.all().try_for_each(|cap| cap.set(Rates::default()))?)
     }

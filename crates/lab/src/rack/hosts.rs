@@ -242,7 +242,9 @@ impl<'a> Hosts<'a> {
     /// Takes a last look at the nodes, and cuts the power, or stages the other fault, when it is `due`, however long that look takes.
     /// Returns when that was, by the wall clock.
     pub fn cut_power(&mut self, outage: u32, due: Instant) -> Result<Duration> {
-        let (plan, network) = (self.plan, &mut self.network);
+        let (plan, network, caps) = (self.plan, &mut self.network, &self.caps);
+        let struck =
+            Vec::from_iter(self.hosts.iter().filter(|it| it.loses_power()).flat_map(|it| it.node.pid()));
         let process_group = match plan.fault.ends_processes() {
             true => std::mem::take(&mut self.process_group),
             false => self.process_group.clone(),
@@ -257,7 +259,7 @@ impl<'a> Hosts<'a> {
                         process_group.kill();
                         now()
                     }),
-                    Fault::Pause => process_group.pause().map(|()| now()),
+                    Fault::Pause => caps.hold(|| process_group.pause(&struck)).map(|()| now()),
                     Fault::CutOff => network.cut_off(plan).map(|()| now()),
                 }
             });
