@@ -44,8 +44,8 @@ struct Duty {
 
 impl Duties {
     pub fn handle_new_process(&mut self, member: NodeId) {
-        let Duty { reached, highest_term, voted_in, may_be_unwritten, .. } = self.0[member];
-        let voted_in = voted_in.filter(|_| !may_be_unwritten);
+        let Duty { reached, highest_term, voted_in, may_be_unwritten, failed_in, .. } = self.0[member];
+        let voted_in = voted_in.filter(|&term| !may_be_unwritten && failed_in < Some(term));
         self.0[member] = Duty { reached, highest_term, steady_above: reached, voted_in, ..Duty::default() };
     }
 
