@@ -212,6 +212,7 @@ The entries assume that you know Raft and etcd, and these six things.
 - [Judging whether the full rate lasts](the-full-rate-lasts.md)
 - [Harder drills: fewer members down, private shares and a disk that slows](harder-drills.md)
 - [One planner for catching up](catching-up.md), with [the shortcut that was taken out](catching-up-shortcut.patch)
+- [Members that kept their power skip, and keep their votes](members-that-kept-their-power.md)
 - [Catching up beside the clients](catching-up-beside-clients.md), with [scrubbing after the backfill](scrubbing-after-the-backfill.patch), which gained nothing
 - [The first seconds of a returning node](the-first-seconds.md)
 - [Moving fewer bytes on a full machine](fewer-bytes.md), with [fewer checkpoints](fewer-checkpoints.patch), which lost

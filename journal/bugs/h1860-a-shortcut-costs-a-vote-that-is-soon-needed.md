@@ -15,4 +15,6 @@ that it does not know. The member in the audit took on two checkpoints in turn. 
 | Send no shortcut, or none to a member that has a vote to lose | After a crash, a fourth voter catches up as slowly as at version 3. A power loss is not affected |
 | Excuse a shortcut like a jump | Votes without the state become more common |
 
+[A later change](../members-that-kept-their-power.md) lets such a member skip again, and vote as soon as it is asked.
+
 **Test.** Script `catching_up/a_member_that_has_only_crashed_keeps_its_vote`. The audit was not run again.

@@ -1160,6 +1160,18 @@ Two such clusters on one machine went on before this change, and report the loss
 been rewritten by then, and the old log deleted. The script now puts the old copy back, and keeps the old segment by a rename that fails. Its expected output is unchanged, and it still fails with the
 edit of the planted bug `a-lone-copy-hides-a-jump`. A second reader found it as strict on that condition. It no longer shows that this state arises by itself.
 
+## A proven member votes without the state at once
+
+The oracle let a node serve without a checkpoint for what it lacks only after 4 s without a leader, which mirrored the rule's wait. [That wait is gone](../members-that-kept-their-power.md) for a node that
+was proven before the step, so the oracle drops it for such a node too. It still demands that each lacking entry is committed, was never ruined on that disk, and that the directory is not new.
+That a node which owes a witness's check still waits is now shown by the script `a_member_that_owes_a_check_does_not_vote_at_once`, and no longer by the oracle. No excuse for a lost write changes.
+
+## A term that only a status had
+
+In the usual seed 28000041 a candidate's sync failed, so its new term reached neither its disk nor a peer. Its status never falls, and went on showing that term while it recovered in the one before.
+The oracle took the status's term for the one whose vote the recovery had spent. After a crash the node campaigned in it, which is safe, and the oracle called that a second vote.
+It already passed over such a term while the process ran, and now does not carry it into the next process either.
+
 ## A status in the middle of a repair
 
 `catching_up/a_member_that_skipped_an_entry_is_no_witness_for_it` prints each member's state while four of them still fetch and survey by turns. Since [H2564](../bugs/h2564-each-fetched-segment-costs-two-syncs.md)'s fix,

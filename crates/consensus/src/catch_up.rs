@@ -4,19 +4,21 @@
 //! This file only weighs the ways, by the bytes that each moves through the member's disk. The leader asks how to bring a member to the
 //! end of the log, and the member asks where to get its state. `repair/plan.rs` turns the answers into requests.
 
-use crate::Config;
+use crate::{Config, Version};
 
 /// Log that is sent in order is written, has its fill written, and is read back. A fetched checkpoint is written, read back and loaded.
 const PASSES: u64 = 3;
 /// A gap of so many times `far_bytes` takes long to close in order, whatever else it costs.
 const FARS_OF_A_LONG_GAP: u64 = 8;
+/// A jump may have to fill a segment, which costs as much as writing a gap of so many.
+const FARS_OF_A_SEGMENT: u64 = 2;
 
 /// How a leader brings a follower to the end of its log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Way {
-    /// It reads the log for it. The follower keeps its vote, and acknowledges new entries last.
+    /// It reads the log for it. The follower keeps its state, and acknowledges new entries last.
     InOrder,
-    /// The follower skips to the commit, since there is no other way.
+    /// The follower skips to the commit, and acknowledges new entries first.
     Jump,
 }
 
@@ -32,13 +34,24 @@ pub struct Laggard {
     pub is_chase_lost: bool,
     /// No majority keeps up without it.
     pub is_needed: bool,
+    /// It has been away, and has room for a jump. One that has merely been too slow would fall behind again.
+    pub has_returned: bool,
+    /// Commits must age until more voters keep up.
+    pub would_end_ageing: bool,
+    /// A majority keep up and have the state, so any majority has a member that can take writes.
+    pub is_covered: bool,
 }
 
 impl Laggard {
-    /// A jump costs a member its vote for a while, so it is never made just to save time (H1860).
-    pub fn way(&self, config: &Config) -> Way {
+    /// A jump costs a member its state for a while, so it is made only if writes gain by it, or the member would never catch up.
+    pub fn way(&self, version: Version, config: &Config) -> Way {
         let may_skip = self.gap_bytes > config.far_bytes && self.has_room;
-        if self.is_trimmed || may_skip && (self.is_needed || self.is_chase_lost) {
+        let is_long = self.gap_bytes > FARS_OF_A_SEGMENT * config.far_bytes;
+        // Before version 5 the member may run a program whose vote waits after a jump (H1860).
+        let keeps_its_vote = version >= Version::FIFTH;
+        let quickens_writes =
+            self.has_returned && self.would_end_ageing && is_long && self.is_covered && keeps_its_vote;
+        if self.is_trimmed || may_skip && (self.is_needed || self.is_chase_lost || quickens_writes) {
             Way::Jump
         } else {
             Way::InOrder

@@ -493,6 +493,8 @@ impl NodeRecord {
         note(&mut self.votes, is_serving(&status) && !status.learner);
         note(&mut self.ready, status.counts && status.loaded);
         note(&mut self.whole, is_serving(&status) && status.verified && status.lacking_bytes == 0);
+        // A member that kept its power finds out what it lacks only when it skips.
+        self.whole.take_if(|_| status.lacking_bytes > 0);
         if self.stages.last().is_none_or(|&(_, stage)| stage != Stage::of(&status)) {
             self.stages.push((now, Stage::of(&status)));
         }

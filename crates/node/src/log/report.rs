@@ -250,6 +250,9 @@ impl Open {
                 status.waiting_for = contacts.names(absent);
                 (State::Serving, "healthy, but it hears no leader".into())
             }
+            Condition::Repairing if consensus.votes_if_asked() => {
+                (State::Repairing, "fetching the state that it missed, and votes if it is asked".into())
+            }
             Condition::Repairing if status.damage.is_empty() => {
                 (State::Repairing, "verifying its newest entries before it votes".into())
             }
@@ -283,7 +286,7 @@ impl Open {
 
     fn damage(&self) -> Vec<Damage> {
         let log = self.consensus.log();
-        if log.is_anchored() && log.may_serve() {
+        if log.is_anchored() && log.may_serve() || self.consensus.votes_if_asked() {
             return Vec::new();
         }
         let entries = |hole: &EntryRange| Damage::Entries {

@@ -114,7 +114,8 @@ pub fn words(contacts: &Contacts, event: Event) -> Option<(Level, String)> {
         Event::Transferring(at) => (Info, format!("fetching checkpoint {}", at.index.0)),
         Event::ServesWithoutState => (
             Info,
-            "votes before it has fetched the state, since there is no leader and nothing is damaged".into(),
+            "votes before it has fetched the state, since an election may need it and nothing is damaged"
+                .into(),
         ),
         Event::PeersChanged => return None,
         Event::Configured(configuration) => (Info, describe(contacts, &configuration)),

@@ -74,9 +74,10 @@ impl Oracle {
         is_new: bool,
     ) -> Check {
         let known = &mut self.nodes[member];
-        // The rule's 5 s, on a clock that may run fast.
-        let is_awaited =
-            *known.led_at.get_or_insert(seen.time) + std::time::Duration::from_secs(4) <= seen.time;
+        // The rule's 5 s, on a clock that may run fast. A node that was proven already need not wait for them.
+        let is_awaited = *known.led_at.get_or_insert(seen.time) + std::time::Duration::from_secs(4)
+            <= seen.time
+            || seen.before.proven;
         known.led_at = if status.leader.is_some() { Some(seen.time) } else { known.led_at };
         for damage in status.damage.iter().filter(|damage| !seen.before.damage.contains(damage)) {
             if let Damage::Entries { first, last, .. } = *damage {

@@ -50,6 +50,8 @@ pub struct Progress {
     /// For entries that are sent from memory.
     live_window: Window,
     pub chase: Chase,
+    /// It has been gone, or has missed appends, since it was last sent the newest entries.
+    pub was_away: bool,
     pub transit: Transit,
     /// It is owed an append even if there are no entries for it.
     is_due: bool,
@@ -304,7 +306,7 @@ impl Progress {
             return;
         }
         self.skip_to(to);
-        self.attempt = self.attempt.wrapping_add(1);
+        (self.attempt, self.was_away) = (self.attempt.wrapping_add(1), true);
         if std::mem::replace(&mut self.is_stuck, true) {
             self.paused_until = now + pause;
         } else {

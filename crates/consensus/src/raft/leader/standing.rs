@@ -43,6 +43,12 @@ impl Leader {
         }
     }
 
+    pub(super) fn note_who_is_gone(&mut self, cx: &Context) {
+        self.fellows(|it| it == Standing::Gone, cx)
+            .iter()
+            .for_each(|peer| self.followers[peer].was_away = true);
+    }
+
     fn fellows(&self, test: impl Fn(Standing) -> bool, cx: &Context) -> Members {
         cx.fellow_voters().filter(|peer| test(self.standing(peer, cx)))
     }

@@ -1,7 +1,7 @@
 """Two of five voters, whose disks move 4 MB a second, miss 150 MB of writes. They restart with no loss of power.
 
-What happens: they acknowledge new entries only after all that they missed, so each write takes 2 s until then.
-What should: writes are quick again within 30 s.
+Without the fix: they acknowledge new entries only after all that they missed, so each write takes 2 s until then.
+What should happen: writes are quick again within 30 s.
 """
 
 import os
