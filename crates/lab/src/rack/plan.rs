@@ -208,6 +208,9 @@ pub struct Plan {
     /// Clusters that lose every copy of an entry in the last outage [default: a few, from 50 clusters on]
     #[arg(long)]
     doomed: Option<usize>,
+    /// Added to each read, write and sync of a node whose disk is capped. A real disk that is busy answers no call at once
+    #[arg(long, value_name = "TIME", default_value = "0s", value_parser = parse_duration)]
+    pub disk_latency: Duration,
     /// How long the power is off, or the --fault lasts
     #[arg(long, default_value = "5s", value_parser = parse_duration)]
     pub dark: Duration,
