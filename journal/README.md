@@ -217,7 +217,8 @@ The entries assume that you know Raft and etcd, and these six things.
 - [The first seconds of a returning node](the-first-seconds.md)
 - [Moving fewer bytes on a full machine](fewer-bytes.md), with [fewer checkpoints](fewer-checkpoints.patch), which lost
 - [Where the time goes in a rack outage](where-the-time-goes.md)
-- [What a returning member's vote waits for](what-a-vote-waits-for.md), with [larger slices](larger-slices.patch), which came too late, and [the experiments](what-a-vote-waits-for.patch)
+- [What a returning member's vote waits for](what-a-vote-waits-for.md), with [the experiments](what-a-vote-waits-for.patch)
+- [A member that was away votes once it has stored the state](a-member-that-was-away.md)
 - [Why a full machine falls below its rate](full-machine-trace.md), with [the experiments](full-machine-trace.patch)
 - [Sharing the disk by what it really gives](sharing-the-disk.md), with [the design that lost](sharing-the-disk-two-loops.patch)
 - [What a full machine meets, and what it still misses](what-a-full-machine-still-misses.md), with [urgent loading](loading-urgently.patch), which lost, and [one thread fewer](one-thread-fewer.patch), which was not enough

@@ -1,6 +1,6 @@
 # What a returning member's vote waits for
 
-**The late vote on a full machine is explained, and only its lesser cause is cured.** [A patch](larger-slices.patch) for the greater one halved the time, but came too late for release 0.4.
+**The late vote on a full machine is explained, and only its lesser cause is cured.** A patch for the greater one halved the time, but came too late for release 0.4. [A later page](a-member-that-was-away.md) takes it up.
 The last section lists each target for returning members, and what stands in its way.
 
 ## The problem

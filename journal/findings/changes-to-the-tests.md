@@ -1257,6 +1257,17 @@ An entry that is ruined again is judged afresh. No excuse for a lost write chang
 - `a_job_that_is_raised_while_it_waits_goes_on` now waits on the thread that made the claim, and sets the flag on another. A claim belongs to its thread.
 - The oracle reads from a segment's name which fill it has. It shares no code with the storage for that.
 
+## A member that was away
+
+[These changes](../a-member-that-was-away.md) make a member quicker, so some stories no longer reached their moment.
+
+- `a_learner_is_promoted_once_it_has_the_state` kept two backfills from ending by making all jobs of a checkpoint's priority late. A backfill now ranks higher, so it holds their fetches. Its output is the same.
+- `a_directory_that_is_mounted_again_is_not_new` relied on a slow link to keep n5 from having the state. It now has a small budget too. Its output is the same.
+- `the_end_of_a_target_is_left_to_the_others` guarded a wait that is gone, as did its planted bug. `the_end_of_a_target_is_fetched_at_once` tells the same story and demands the opposite.
+- In `a_refill_leaves_fill_in_its_gaps` n2 was done before the power loss that should come halfway. n1 now writes no checkpoint for it, so n2 has only gaps in its log, and no unfinished checkpoint to report as damage.
+- `a_jump_takes_the_stock_along` now shows more segments ready, since a jump deletes old log sooner.
+- Two unit tests state constants that have changed: the priority of a backfill, and the time over which a rack's nodes read their newest log.
+
 ## The half-upgraded cluster's blackout
 
 `a_cluster_that_is_half_upgraded_returns_from_outages` ends with a power loss of all five. From version 5 the default reports that, so from there the story runs under `--after-blackout resume`, with the same demands.

@@ -64,6 +64,15 @@ pub fn is_cheaper_than_log(checkpoint_bytes: u64, log_bytes: u64, config: &Confi
     log_bytes > checkpoint_bytes.saturating_mul(PASSES).max(FARS_OF_A_LONG_GAP * config.far_bytes)
 }
 
+/// Whether it pays to write a checkpoint of so many bytes, which spares a peer that much log before it votes.
+///
+/// With no leader an election waits, so it must be written and read back in less time than the log would take to fetch. Under a leader
+/// the peer's disk has the clients' writes to take too. Much of the log would go in slices between those, and all of it be read again.
+pub fn is_worth_writing(checkpoint_bytes: u64, log_bytes: u64, has_leader: bool, config: &Config) -> bool {
+    let least = if has_leader { checkpoint_bytes / 4 } else { checkpoint_bytes.saturating_mul(2) };
+    log_bytes > least.max(config.far_bytes)
+}
+
 /// Whether it pays to load a checkpoint that is already on the disk, in place of replaying the log up to it.
 pub fn is_quicker_to_load(checkpoint_bytes: u64, log_bytes: u64, config: &Config) -> bool {
     log_bytes > checkpoint_bytes.saturating_mul(2).max(FARS_OF_A_LONG_GAP * config.far_bytes)

@@ -18,6 +18,17 @@ pub enum Link {
     Lost,
 }
 
+/// Names the chunks of one reply, while they are being stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ChunkReply {
+    /// The peer that sent them.
+    pub peer: Member,
+    /// Which checkpoint.
+    pub at: EntryId,
+    /// The number of the first chunk.
+    pub first: u32,
+}
+
 /// Slow work, for another thread. Each is answered by the method of [`crate::Consensus`] that it names, in any order.
 #[derive(Clone, Debug)]
 pub enum Task {
@@ -54,12 +65,8 @@ pub enum Task {
     },
     /// Check and write chunks of a checkpoint. Answer with `handle_stored`.
     Store {
-        /// The peer that sent them.
-        peer: Member,
-        /// Which checkpoint.
-        at: EntryId,
-        /// The number of the first chunk.
-        first: u32,
+        /// Which they are.
+        reply: ChunkReply,
         /// Their bytes.
         chunks: Vec<Bytes>,
     },

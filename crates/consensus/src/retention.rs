@@ -130,7 +130,10 @@ impl Retention {
 
     /// Deletes below both the trim point and this node's own `aged` checkpoint. Returns whether some of that is kept.
     fn delete_log(&mut self, aged: EntryId, pins: &[Pin], cx: &mut Context) -> bool {
-        let Some(free) = self.deletable(aged, &cx.log) else { return true };
+        let Some(free) = self.deletable(aged, &cx.log) else {
+            self.delete_before_old_checkpoint(cx);
+            return true;
+        };
         let chain = cx.log.chain();
         // A peer may never finish, so its pin gets no more of the disk than is left for this node's own needs.
         let most = cx.config.pin_bytes.min(self.free_bytes.unwrap_or(u64::MAX));
@@ -142,6 +145,17 @@ impl Retention {
         let start = pinned.chain([free]).min_by_key(|entry| entry.end).unwrap_or(free);
         self.delete_up_to(start, cx);
         start != free
+    }
+
+    /// Of what a jump has left behind, only the newest aged checkpoint and the log after it could rebuild a state. The rest goes at once, so
+    /// that the new log has segments to recycle. To fill new ones would take as much of the disk as the clients do.
+    fn delete_before_old_checkpoint(&mut self, cx: &mut Context) {
+        let start = cx.log.chain().start();
+        let old =
+            cx.log.checkpoints().iter().rfind(|held| held.stage == Stage::Aged && held.at.end < start.end);
+        if let Some(end) = old.map(|held| held.at.end).filter(|&end| end > self.deleted) {
+            self.delete_up_to_offset(start, end, cx);
+        }
     }
 
     /// R9: a node with no base deletes nothing until it has fetched a checkpoint, for which it may then have no room. So if room is
@@ -169,8 +183,8 @@ impl Retention {
     fn give_up_before(&mut self, start: EntryId, cx: &mut Context) {
         // The newest whole one stays. It has chunks to give, and `caulk recover` could go back to it.
         let older = cx.log.checkpoints().iter().filter(|held| held.at.end < start.end);
-        // One that has yet to be read back may turn out to be a base.
-        if older.clone().any(|held| held.stage == Stage::Written) {
+        // One that has yet to be read back may turn out to be a base, or not to be one.
+        if older.clone().any(|held| held.stage.is_unread()) {
             return;
         }
         let kept = older.clone().rfind(|held| held.is_whole()).map(|held| held.at);
@@ -181,11 +195,16 @@ impl Retention {
 
     fn delete_up_to(&mut self, start: EntryId, cx: &mut Context) {
         if start.end > self.deleted {
-            cx.log.forget_up_to(start);
-            cx.schedule.save_soon(cx.now);
-            self.deleted = start.end;
-            cx.out.write(Write::DeleteLog(start.end));
+            self.delete_up_to_offset(start, start.end, cx);
         }
+    }
+
+    /// The chain begins at `start` from now on, which is at or after the `end` of what is deleted.
+    fn delete_up_to_offset(&mut self, start: EntryId, end: Offset, cx: &mut Context) {
+        cx.log.forget_up_to(start);
+        cx.schedule.save_soon(cx.now);
+        self.deleted = end;
+        cx.out.write(Write::DeleteLog(end));
     }
 }
 
@@ -217,7 +236,7 @@ fn delete_checkpoints(aged: EntryId, pins: &[Pin], cx: &mut Context) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::tests::{chain, e, founded, holdings};
+    use crate::tests::{chain, config, e, founded, holdings};
 
     #[test]
     fn a_full_disk_keeps_the_trimmed_log_that_its_checkpoint_does_not_stand_for() {
@@ -226,5 +245,18 @@ mod tests {
         log.adopt(chain(5), e(4), &founded(3));
         let full = Retention { free_bytes: Some(0), ..Retention::default() };
         assert_eq!([e(2), e(5)].map(|own| full.deletable(own, &log)), [Some(e(2)), Some(e(4))]);
+    }
+
+    #[test]
+    fn a_jump_keeps_only_the_log_after_the_newest_aged_checkpoint() {
+        let checkpoint = |at, stage| crate::Checkpoint { at: e(at), stage };
+        let own = vec![checkpoint(2, Stage::Aged), checkpoint(4, Stage::Written)];
+        let held = holdings(&[1, 2, 3, 4, 5]);
+        let mut log = Log::new(chain(5), held, Default::default(), e(0), e(5), own, founded(3));
+        log.adopt(chain(20).starting_at(e(10)), e(10), &founded(3));
+        let mut cx = Context::new(config(), Time::ZERO, crate::Rng::new(0), Default::default(), log);
+        Retention { free_bytes: Some(u64::MAX), ..Retention::default() }.do_chores(&[], true, &mut cx);
+        let deleted = |write| if let Write::DeleteLog(end) = write { Some(end) } else { None };
+        assert_eq!(Vec::from_iter(std::iter::from_fn(|| cx.poll_write()).filter_map(deleted)), [e(2).end]);
     }
 }

@@ -6,7 +6,8 @@
 use crate::context::Context;
 use crate::fetch_window::MOST_UNITS;
 use crate::message::{Note, Offer, Pin};
-use crate::{Batch, EntryId, FetchRequest, FetchResponse, Member, PerMember, Task, Time};
+use crate::{Batch, FetchRequest, FetchResponse, Member, Offset, PerMember, Task, Time};
+use std::ops::Range;
 
 /// How long a pin outlasts the request that made it, in election timeouts.
 pub const PIN_TIMEOUTS: u32 = 10;
@@ -28,8 +29,16 @@ struct Client {
     offered: Option<(Pin, Time)>,
     /// Its request, while that is being read. There is one read at a time for each peer.
     reading: Option<FetchRequest>,
-    /// How far behind it has last said that it is, and until when that holds.
-    behind: Option<(u64, Time)>,
+    behind: Option<Behind>,
+}
+
+/// A peer's word that it must fetch so many `bytes` of log before it votes.
+#[derive(Clone, Copy)]
+struct Behind {
+    bytes: u64,
+    /// None of that is beyond this place. It takes what the log has grown by since as new entries.
+    end: Offset,
+    holds_until: Time,
 }
 
 impl Source {
@@ -67,15 +76,27 @@ impl Source {
 
     /// `from` must fetch so many `bytes` of log before it votes. It is offered what there is, and will ask again.
     pub fn on_far_behind(&mut self, from: Member, bytes: u64, cx: &mut Context) {
-        self.clients[from].behind = Some((bytes, cx.now + cx.config.election_timeout * BEHIND_TIMEOUTS));
+        let behind = &mut self.clients[from].behind;
+        let same_gap = behind.filter(|it| cx.now < it.holds_until && bytes <= it.bytes);
+        let end = same_gap.map_or(cx.log.end().end, |it| it.end);
+        *behind =
+            Some(Behind { bytes, end, holds_until: cx.now + cx.config.election_timeout * BEHIND_TIMEOUTS });
         self.refuse(from, FetchRequest::AnyCheckpoint, cx);
     }
 
-    /// How much less log some peer would have to fetch before it votes, if there were a checkpoint `at` this entry.
-    pub fn spared_by(&self, at: EntryId, cx: &Context) -> u64 {
-        let said = self.clients.values().filter_map(|client| client.behind);
-        let behind = said.filter(|&(_, until)| cx.now < until).map(|(bytes, _)| bytes).max();
-        behind.unwrap_or(0).min(at.end.saturating_sub(cx.log.rebuild_from().unwrap_or(at).end))
+    /// The most that some peer may have to fetch of `span` before it votes.
+    pub fn spared_in(&self, span: Range<Offset>, now: Time) -> u64 {
+        let said = self.clients.values().filter_map(|client| client.behind).filter(|it| now < it.holds_until);
+        said.map(|it| it.bytes.min(it.end.min(span.end).saturating_sub(span.start))).max().unwrap_or(0)
+    }
+
+    /// There is a new checkpoint. Those who wait for one would not ask again for up to an election timeout.
+    pub fn offer_to_those_behind(&mut self, cx: &mut Context) {
+        for peer in cx.book.members().iter() {
+            if self.clients[peer].behind.is_some_and(|it| it.bytes > 0 && cx.now < it.holds_until) {
+                self.refuse(peer, FetchRequest::AnyCheckpoint, cx);
+            }
+        }
     }
 
     /// The read for `peer` is over. With `None`, it failed.

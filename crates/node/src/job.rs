@@ -28,7 +28,7 @@ pub enum Priority {
         /// How much of the committed log it has yet to apply.
         behind_bytes: u64,
     },
-    /// Preparing a segment well before the log needs it, or a backfill that has lasted.
+    /// Preparing a segment well before the log needs it, or a backfill.
     Room,
     /// Writing a checkpoint, or reading the values that one needs.
     Checkpoint,

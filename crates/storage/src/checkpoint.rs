@@ -167,17 +167,17 @@ impl Checkpoints {
         max_bytes: u64,
         spend: &mut dyn FnMut(u64),
     ) -> (ChunkSet, Option<u32>) {
-        self.verify_each(at, first, max_bytes, spend, &mut drop)
+        self.verify_each(at, first, max_bytes, spend, &mut |_, _| {})
     }
 
-    /// The same, and hands each good chunk to `keep`.
+    /// The same, and hands each good chunk to `keep`, with its number.
     pub fn verify_each(
         &self,
         at: EntryId,
         first: u32,
         max_bytes: u64,
         spend: &mut dyn FnMut(u64),
-        keep: &mut dyn FnMut(Bytes),
+        keep: &mut dyn FnMut(u32, Bytes),
     ) -> (ChunkSet, Option<u32>) {
         let manifest = if first == 0 { self.read_manifest_of(at) } else { self.manifest(at) };
         let (Some(manifest), Ok(file)) = (manifest, open_with_retry(&*self.disk, &name(at))) else {
@@ -193,7 +193,7 @@ impl Checkpoints {
             spend(bytes);
             read += bytes;
             for chunk in self.read_together(&*file, chunks) {
-                chunk.map_or_else(|| bad.insert(number), &mut *keep);
+                chunk.map_or_else(|| bad.insert(number), |chunk| keep(number, chunk));
                 number += 1;
             }
         }

@@ -39,7 +39,9 @@ impl Countdowns {
         let useful = self.first_segment_end.max(self.aged_start(now)).max(1)..=log.trim().end;
         self.saves.retain(|(start, _)| useful.contains(start));
         let verified = |checkpoint: &Checkpoint| match checkpoint.stage {
-            Stage::Verified { aged_at } => Some((checkpoint.at.end, aged_at)),
+            Stage::Verified { aged_at } if !checkpoint.stage.is_unread() => {
+                Some((checkpoint.at.end, aged_at))
+            }
             _ => None,
         };
         let checkpoints =

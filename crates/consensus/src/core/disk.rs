@@ -1,8 +1,10 @@
 //! Inputs from this node's own disk: damage that a read has found, and the results of tasks.
 
 use super::Consensus;
+use crate::catch_up::is_worth_writing;
 use crate::{
-    Batch, ChunkSet, Condition, EntryId, EntryRange, Event, FetchResponse, Member, Offset, Spans, Stage, Time,
+    Batch, ChunkReply, ChunkSet, Condition, EntryId, EntryRange, Event, FetchResponse, Member, Offset, Spans,
+    Stage, Time,
 };
 use std::ops::Range;
 
@@ -92,11 +94,24 @@ impl Consensus {
             self.cx.delete_checkpoint(at);
         } else if lacking.is_empty() {
             self.repair.on_checkpoint_whole(at, &mut self.cx);
+            self.source.offer_to_those_behind(&mut self.cx);
         } else {
             self.cx.out.tell(Event::CheckpointDamaged { at, chunks: lacking.count() });
             self.cx.log.demand_checkpoints(at.end);
             self.cx.log.set_stage(at, Some(Stage::Lacking(lacking)));
             self.on_damage();
+        }
+        self.review_health();
+    }
+
+    /// A checkpoint that a peer waits for was written and synced. It is offered before it is read back.
+    pub fn handle_unread_checkpoint(&mut self, now: Time, at: EntryId) {
+        self.cx.now = now;
+        if self.cx.hard.admits(at) {
+            self.repair.on_checkpoint_unread(at, &mut self.cx);
+            self.source.offer_to_those_behind(&mut self.cx);
+        } else {
+            self.cx.delete_checkpoint(at);
         }
         self.review_health();
     }
@@ -131,12 +146,14 @@ impl Consensus {
     }
 
     /// R9: whether a peer would vote sooner with a checkpoint of the state in memory, which is `at` this entry and has so
-    /// many `bytes`. It must be written and read back, in less time than a peer would take to fetch the log that it stands for.
-    pub fn is_checkpoint_awaited(&self, at: EntryId, bytes: u64) -> bool {
+    /// many `bytes`, than with this node's newest, or with the one that it is `writing`.
+    pub fn is_checkpoint_awaited(&self, at: EntryId, bytes: u64, writing: Option<EntryId>) -> bool {
+        let newest = self.cx.log.rebuild_from().unwrap_or(at).end.max(writing.unwrap_or_default().end);
+        let spared = self.source.spared_in(newest..at.end, self.cx.now);
         self.follower.leader().is_none()
             && self.is_serving()
             && self.cx.fitness.has_room
-            && self.source.spared_by(at, &self.cx) > self.cx.config.far_bytes.max(2 * bytes)
+            && is_worth_writing(bytes, spared, self.leader().is_some(), &self.cx.config)
     }
 
     /// An entry that trims the log up to `trim` was committed.
@@ -149,23 +166,23 @@ impl Consensus {
 
     /// Answers `Task::Verify`.
     pub fn handle_verified(&mut self, now: Time, at: EntryId, lacking: ChunkSet) {
-        if self.cx.log.stage(at) == Some(&Stage::Written) {
+        if self.cx.log.stage(at).is_some_and(Stage::is_unread) {
             self.handle_checkpoint(now, at, lacking);
         }
     }
 
     /// Answers `Task::Store` with the chunks that are now in place, or `None` if it failed. A manifest may bring many with
     /// it, from this node's other checkpoints.
-    pub fn handle_stored(&mut self, now: Time, peer: Member, at: EntryId, stored: Option<Vec<Range<u32>>>) {
+    pub fn handle_stored(&mut self, now: Time, reply: ChunkReply, stored: Option<Vec<Range<u32>>>) {
         self.cx.now = now;
-        self.repair.on_stored(peer, at, stored, &mut self.cx);
+        self.repair.on_stored(reply, stored, &mut self.cx);
         self.review_health();
     }
 
     /// Answers `Task::Store`, if the disk was full.
-    pub fn handle_no_room_to_store(&mut self, now: Time, peer: Member, at: EntryId) {
+    pub fn handle_no_room_to_store(&mut self, now: Time, reply: ChunkReply) {
         self.cx.now = now;
-        self.repair.on_no_room(peer, at, &mut self.cx);
+        self.repair.on_no_room(reply, &mut self.cx);
         self.review_health();
     }
 

@@ -21,7 +21,7 @@ pub enum Stage {
     Lacking(ChunkSet),
     /// Every chunk has been written, but not yet read back.
     Written,
-    /// It has been read back. A power loss could still take it, so a restart reads it again.
+    /// Every chunk has been checked against its hash. A power loss could still take it, so a restart reads it again.
     Verified {
         /// When that will no longer be so.
         aged_at: Time,
@@ -30,8 +30,19 @@ pub enum Stage {
     Aged,
 }
 
+impl Stage {
+    /// R8: its chunks were checked as they came from peers, or hashed as they were made, and have been synced.
+    /// It does not begin to age until it is read back.
+    pub const UNREAD: Stage = Stage::Verified { aged_at: Time::MAX };
+
+    /// Whether it has every chunk, and has yet to be read back.
+    pub fn is_unread(&self) -> bool {
+        [Stage::Written, Stage::UNREAD].contains(self)
+    }
+}
+
 impl Checkpoint {
-    /// Whether every chunk has been read back.
+    /// Whether every chunk has been checked.
     pub fn is_whole(&self) -> bool {
         matches!(self.stage, Stage::Verified { .. } | Stage::Aged)
     }

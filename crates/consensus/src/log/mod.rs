@@ -243,6 +243,22 @@ impl Log {
         self.rebuild_from.is_none_or(|base| self.skipped.bytes_in(base.end..at.end) > 0)
     }
 
+    /// Whether a newer checkpoint than the one `at` this entry, whole or not, stands for log that this node would otherwise have to fetch.
+    pub fn has_better_than(&self, at: EntryId) -> bool {
+        self.checkpoints.last().is_some_and(|newest| self.skipped.bytes_in(at.end..newest.at.end) > 0)
+    }
+
+    /// Whether it could rebuild the state without a checkpoint that has yet to be read back.
+    pub fn has_read_back_a_base(&self) -> bool {
+        let read = self.checkpoints.iter().filter(|held| held.is_whole() && !held.stage.is_unread());
+        read.map(|held| held.at).chain([EntryId::GENESIS]).any(|base| self.leads_on_from(base))
+    }
+
+    /// Whether it has yet to fetch some of the log that it skipped.
+    pub fn lacks_skipped(&self) -> bool {
+        self.skipped.bytes_in(self.trim.end..Offset::MAX) > 0
+    }
+
     /// Whether it has skipped some of the log after its newest base.
     pub fn skips_after_base(&self) -> bool {
         self.skipped.bytes_in(self.rebuild_from.unwrap_or_default().end..Offset::MAX) > 0
@@ -539,7 +555,8 @@ impl Log {
         self.refresh();
     }
 
-    pub(crate) fn stage(&self, at: EntryId) -> Option<&Stage> {
+    /// How far the checkpoint `at` this entry can be relied on, if this node has one there.
+    pub fn stage(&self, at: EntryId) -> Option<&Stage> {
         self.checkpoints.iter().find(|checkpoint| checkpoint.at == at).map(|checkpoint| &checkpoint.stage)
     }
 

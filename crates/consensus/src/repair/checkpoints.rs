@@ -4,7 +4,9 @@ use super::Repair;
 use super::optional::is_replaying;
 use crate::context::Context;
 use crate::message::{Note, Offer, Pin};
-use crate::{Checkpoint, ChunkSet, EntryId, FetchRequest, Log, Member, Stage, Task, Write};
+use crate::{
+    Checkpoint, ChunkReply, ChunkSet, EntryId, Event, FetchRequest, Log, Member, Stage, Task, Time, Write,
+};
 use std::ops::Range;
 
 /// Unfinished checkpoints that are repaired at a time. As many hopeless ones may be kept besides, for their chunks.
@@ -12,53 +14,75 @@ pub(super) const MAX_UNFINISHED: usize = 3;
 /// Log is deleted within so many W.
 const WINDOWS_TO_DELETE: u32 = 5;
 
+/// A checkpoint that is fetched from its manifest on, since the disk was opened. So each of its chunks has been checked as it was stored.
+pub(super) struct Transfer {
+    at: EntryId,
+    stored_at: Option<Time>,
+}
+
 impl Repair {
     /// The checkpoint at `at` has been read back, and has no bad chunk.
     pub fn on_checkpoint_whole(&mut self, at: EntryId, cx: &mut Context) {
-        if !matches!(cx.log.stage(at), Some(Stage::Verified { .. } | Stage::Aged)) {
-            // An optional checkpoint before this one would turn into damage.
-            let is_passed = |old: &EntryId| old.end < at.end && cx.log.is_optional(*old);
-            let passed = Vec::from_iter(cx.log.unfinished().filter(is_passed));
-            passed.into_iter().for_each(|old| cx.delete_checkpoint(old));
+        if cx.log.stage(at).is_none_or(|stage| stage.is_unread() || matches!(stage, Stage::Lacking(_))) {
             let resumed =
                 cx.countdowns.take_checkpoint(at).filter(|_| cx.log.stage(at) == Some(&Stage::Written));
             let aged_at = resumed.unwrap_or(cx.now + cx.config.fsync_window);
-            cx.log.set_stage(at, Some(Stage::Verified { aged_at }));
-            (self.wants_rebuild, self.progress_at) = (false, cx.now);
-            cx.schedule.look_at(cx.now);
-            cx.schedule.save_soon(cx.now);
+            self.count_as_whole(at, Stage::Verified { aged_at }, cx);
         }
     }
 
-    /// These chunks from `peer` are now in place, or with `None` storing them failed.
-    pub fn on_stored(
-        &mut self,
-        peer: Member,
-        at: EntryId,
-        stored: Option<Vec<Range<u32>>>,
-        cx: &mut Context,
-    ) {
+    /// The checkpoint at `at` has every chunk, and each was known to be right as it was written.
+    pub fn on_checkpoint_unread(&mut self, at: EntryId, cx: &mut Context) {
+        if cx.log.stage(at).is_none_or(|stage| matches!(stage, Stage::Lacking(_))) {
+            self.count_as_whole(at, Stage::UNREAD, cx);
+            cx.out.start(Task::Verify(at));
+        }
+    }
+
+    fn count_as_whole(&mut self, at: EntryId, stage: Stage, cx: &mut Context) {
+        // An optional checkpoint before this one would turn into damage.
+        let is_passed = |old: &EntryId| old.end < at.end && cx.log.is_optional(*old);
+        let passed = Vec::from_iter(cx.log.unfinished().filter(is_passed));
+        passed.into_iter().for_each(|old| cx.delete_checkpoint(old));
+        cx.log.set_stage(at, Some(stage));
+        self.transfers.retain(|it| it.at != at);
+        (self.wants_rebuild, self.progress_at) = (false, cx.now);
+        cx.schedule.look_at(cx.now);
+        cx.schedule.save_soon(cx.now);
+    }
+
+    /// These chunks of a `reply` are now in place, or with `None` storing them failed.
+    pub fn on_stored(&mut self, reply: ChunkReply, stored: Option<Vec<Range<u32>>>, cx: &mut Context) {
+        let at = reply.at;
         let (Some(stored), Some(Stage::Lacking(lacking))) = (stored, cx.log.stage(at)) else {
-            return self.fetcher.refused(peer, cx.now);
+            return self.fetcher.on_not_stored(reply, cx.now);
         };
         let mut lacking = lacking.clone();
         stored.iter().for_each(|chunks| lacking.remove(chunks));
-        if lacking.is_empty() {
+        let transfer = self.transfers.iter_mut().find(|it| it.at == at);
+        let is_transfer = transfer.map(|it| it.stored_at = Some(cx.now)).is_some();
+        if !lacking.is_empty() {
+            cx.log.set_stage(at, Some(Stage::Lacking(lacking)));
+        } else if is_transfer {
+            self.on_checkpoint_unread(at, cx);
+        } else {
+            cx.log.set_stage(at, Some(Stage::Written));
             cx.out.start(Task::Verify(at));
         }
-        cx.log.set_stage(at, Some(if lacking.is_empty() { Stage::Written } else { Stage::Lacking(lacking) }));
         self.hopeless.retain(|&base| base != at);
         self.no_room_until = None;
-        self.on_progress(peer, cx);
+        self.fetcher.on_stored(reply);
+        self.on_progress(cx);
     }
 
-    /// Chunks from `peer` found this disk full. With no other base to try, that is no refusal: the node would take on one
+    /// The chunks of a `reply` found this disk full. With no other base to try, that is no refusal: the node would take on one
     /// checkpoint after another, and then conclude that nobody has what it lacks.
-    pub fn on_no_room(&mut self, peer: Member, at: EntryId, cx: &mut Context) {
+    pub fn on_no_room(&mut self, reply: ChunkReply, cx: &mut Context) {
+        let at = reply.at;
         if self.has_a_base_besides(at, &cx.log) {
-            return self.fetcher.refused(peer, cx.now);
+            return self.fetcher.on_not_stored(reply, cx.now);
         }
-        self.fetcher.delivered(peer);
+        self.fetcher.on_stored(reply);
         self.hopeless.retain(|&base| base != at);
         self.no_room_until = Some(cx.now + cx.config.election_timeout / 2);
     }
@@ -82,10 +106,28 @@ impl Repair {
     pub fn list_checkpoint(&mut self, at: EntryId, cx: &mut Context) {
         self.unnamed.retain(|&index| index != at.index);
         if cx.log.stage(at).is_none() {
+            self.transfers.retain(|it| cx.log.stage(it.at).is_some());
+            self.transfers.push(Transfer { at, stored_at: None });
             cx.log.set_stage(at, Some(Stage::Lacking(ChunkSet::all())));
             self.listed_at = cx.now;
             cx.out.save();
         }
+    }
+
+    /// Takes on a checkpoint that a peer has offered.
+    pub fn begin_transfer(&mut self, at: EntryId, cx: &mut Context) {
+        self.list_checkpoint(at, cx);
+        cx.out.tell(Event::Transferring(at));
+    }
+
+    pub(super) fn is_transfer(&self, at: EntryId) -> bool {
+        self.transfers.iter().any(|it| it.at == at)
+    }
+
+    /// Whether chunks of the checkpoint `at` this entry are still coming in. One late reply from its only source does not make it hopeless.
+    pub(super) fn is_coming_in(&self, at: EntryId, cx: &Context) -> bool {
+        let stored_at = self.transfers.iter().find(|it| it.at == at).and_then(|it| it.stored_at);
+        stored_at.is_some_and(|time| cx.now < time + cx.config.election_timeout)
     }
 
     /// For a node that serves without them.
@@ -134,7 +176,7 @@ impl Repair {
     }
 
     /// The newest checkpoint on offer that this node `may_take`, if it needs another, or if that is less to fetch than
-    /// the log that it stands for.
+    /// the log that it stands for and the rest of the checkpoint before it.
     pub fn choose_checkpoint(
         &self,
         offer: &Offer,
@@ -145,7 +187,15 @@ impl Repair {
         let is_cut_off = offer.history.chain.start().end > log.end().end;
         let is_new =
             |&at: &EntryId| log.stage(at).is_none() && at.end >= log.unbroken_from() && may_take(&at);
-        let is_shorter = |at| self.spared_by(at, log) > offer.checkpoint_bytes.max(config.far_bytes);
+        let unfetched = match self.likeliest_base(log).and_then(|base| log.stage(base)) {
+            Some(Stage::Lacking(chunks)) if chunks.lacks_manifest() => offer.checkpoint_bytes,
+            Some(Stage::Lacking(chunks)) => offer.checkpoint_bytes.min(chunks.count() * config.chunk_bytes()),
+            _ => 0,
+        };
+        let is_shorter = |at| {
+            let spared = self.spared_by(at, log);
+            spared > 0 && spared.saturating_add(unfetched) > offer.checkpoint_bytes.max(config.far_bytes)
+        };
         let newest = offer.checkpoints.iter().copied().rfind(is_new);
         // Only one at the trim point lets the log before that go.
         let trim = offer.history.trim.end;

@@ -1,10 +1,11 @@
 //! Who is asked for what, during repair.
 //!
 //! Each peer has at most one request out, so a transfer draws on all of them at their own speeds. A peer
-//! that refuses, or does not reply, is not asked for the same thing again for a while.
+//! that refuses, or does not reply, is not asked for the same thing again for a while. One that has sent chunks is asked for
+//! more while those are stored, so that its disk, the link and this disk all work at once.
 
 use crate::fetch_window::FetchWindow;
-use crate::{EntryRange, FetchRequest, MAX_VOTERS, Member, Members, PerMember, Time};
+use crate::{ChunkReply, EntryRange, FetchRequest, MAX_VOTERS, Member, Members, PerMember, Time};
 use std::time::Duration;
 
 /// Enough to pass over a long stretch that one peer lacks and another has.
@@ -13,6 +14,9 @@ pub const MAX_REFUSALS: usize = 128;
 const MAX_PATIENCE: u32 = 16;
 /// The longest wait for the budget that is allowed for, as a multiple of the first time limit. A full disk can make one of any length.
 const MAX_BUDGET_WAIT: u32 = 128;
+
+/// A peer is asked for nothing while so many of its replies are being stored.
+const MOST_STORING: usize = 2;
 
 /// For each request that spanned gaps in vain, so many are for one hole. That bounds what such tries can waste.
 const SINGLE_HOLES: u32 = 16;
@@ -31,6 +35,8 @@ pub struct Fetcher {
 #[derive(Debug, Default)]
 struct Source {
     request: Option<Request>,
+    /// Its replies that are being stored, each with what it was asked for.
+    storing: Vec<(ChunkReply, FetchRequest)>,
     refusals: Vec<Refusal>,
     /// The multiple of `patience` that it is allowed. It doubles whenever a reply is late, or a slow link would be
     /// asked for the same thing for ever. A prompt reply halves it, since the late ones may only have been lost.
@@ -54,7 +60,7 @@ struct Refusal {
 #[derive(Debug)]
 struct Request {
     request: FetchRequest,
-    /// `None` while the delay is this node's own: it waits for its budget, or is storing the reply.
+    /// `None` while the delay is this node's own: it waits for its budget.
     due: Option<Time>,
 }
 
@@ -110,7 +116,7 @@ impl Fetcher {
     }
 
     pub fn is_busy(&self, peer: Member) -> bool {
-        self.sources[peer].request.is_some()
+        self.sources[peer].request.is_some() || self.sources[peer].storing.len() >= MOST_STORING
     }
 
     /// Whether `peer` has missed two time limits.
@@ -119,10 +125,10 @@ impl Fetcher {
     }
 
     pub fn is_asked_for(&self, among: Members, request: &FetchRequest) -> bool {
-        among
-            .iter()
-            .filter_map(|peer| self.sources[peer].request.as_ref())
-            .any(|r| r.request.overlaps(request))
+        among.iter().map(|peer| &self.sources[peer]).any(|source| {
+            let storing = source.storing.iter().map(|(_, asked)| asked);
+            source.request.iter().map(|it| &it.request).chain(storing).any(|asked| asked.overlaps(request))
+        })
     }
 
     /// Those of `peers` who have not lately refused `request`.
@@ -177,10 +183,24 @@ impl Fetcher {
         }
     }
 
-    /// Stops the time limit while a reply is being stored. `peer` stays busy until `delivered` or `refused`.
-    pub fn hold(&mut self, peer: Member) {
-        if let Some(request) = &mut self.sources[peer].request {
-            request.due = None;
+    /// A `reply` of so many `chunks` is being stored. It may be a late one, and the peer have another request by now.
+    pub fn on_storing(&mut self, reply: ChunkReply, chunks: u32) {
+        let ChunkReply { peer, at, first } = reply;
+        let brought = FetchRequest::Chunks { at, chunks: first..first.saturating_add(chunks) };
+        // A peer that is still reading for an earlier request takes that reply to answer this one too.
+        let sent = self.was_sent(peer).cloned().inspect(|_| self.delivered(peer));
+        self.sources[peer].storing.push((reply, sent.filter(|it| it.overlaps(&brought)).unwrap_or(brought)));
+    }
+
+    /// Returns what was asked for.
+    pub fn on_stored(&mut self, reply: ChunkReply) -> Option<FetchRequest> {
+        self.sources[reply.peer].storing.extract_if(.., |(it, _)| *it == reply).next().map(|(_, asked)| asked)
+    }
+
+    /// That counts as a refusal.
+    pub fn on_not_stored(&mut self, reply: ChunkReply, now: Time) {
+        if let Some(request) = self.on_stored(reply) {
+            self.note_refusal(reply.peer, request, false, now);
         }
     }
 
@@ -196,18 +216,21 @@ impl Fetcher {
     }
 
     pub fn end_in_refusal(&mut self, peer: Member, is_lacking: bool, now: Time) {
+        if let Some(Request { request, .. }) = self.sources[peer].request.take() {
+            self.note_refusal(peer, request, is_lacking, now);
+        }
+    }
+
+    fn note_refusal(&mut self, peer: Member, request: FetchRequest, is_lacking: bool, now: Time) {
         // A refusal must outlast the wait for each other peer to be free, for the budget, and for the reply. Otherwise
         // "nobody has it" would never be seen.
         let turn = |source: &Source| (self.patience * source.slowness).max(source.budget_wait);
         let slowest = self.sources.values().map(turn).fold(self.patience, Duration::max);
-        let source = &mut self.sources[peer];
-        if let Some(request) = source.request.take() {
-            if source.refusals.len() == MAX_REFUSALS {
-                source.refusals.remove(0);
-            }
-            let forgotten_at = now + slowest * 2 * MAX_VOTERS as u32;
-            source.refusals.push(Refusal { request: request.request, forgotten_at, is_lacking });
+        let refusals = &mut self.sources[peer].refusals;
+        if refusals.len() == MAX_REFUSALS {
+            refusals.remove(0);
         }
+        refusals.push(Refusal { request, forgotten_at: now + slowest * 2 * MAX_VOTERS as u32, is_lacking });
     }
 
     pub fn was_sent(&self, peer: Member) -> Option<&FetchRequest> {

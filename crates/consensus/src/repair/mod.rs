@@ -23,9 +23,10 @@ use crate::answer::{Answer, lacking_everywhere};
 use crate::context::Context;
 use crate::message::Note;
 use crate::{
-    ChunkSet, Config, EntryId, EntryRange, FetchRequest, FetchResponse, Index, Member, Members, Stage, Task,
-    Time,
+    ChunkReply, ChunkSet, Config, EntryId, EntryRange, FetchRequest, FetchResponse, Index, Member, Members,
+    Stage, Task, Time,
 };
+use checkpoints::Transfer;
 use doubts::Doubts;
 use fetcher::Fetcher;
 use pace::Pace;
@@ -42,6 +43,7 @@ pub struct Repair {
     renewal: Renewal,
     /// Checkpoints, or the empty state, that no peer could complete or link to the trim point.
     hopeless: Vec<EntryId>,
+    transfers: Vec<Transfer>,
     /// The peers that were serving when this node took its target.
     witnesses: Members,
     /// When something last arrived, or repair began.
@@ -89,6 +91,7 @@ impl Repair {
             doubts: Doubts::default(),
             renewal: Renewal::default(),
             hopeless: Vec::new(),
+            transfers: Vec::new(),
             witnesses: Members::default(),
             progress_at: now,
             fetched_at: None,
@@ -305,7 +308,8 @@ impl Repair {
                 }
                 self.fill_holes(&[batch], cx);
                 if was_asked {
-                    self.on_progress(from, cx);
+                    self.fetcher.delivered(from);
+                    self.on_progress(cx);
                 }
             }
             FetchResponse::Sequel(batch) => self.fill_holes(&[batch], cx),
@@ -314,9 +318,10 @@ impl Repair {
                 let wants =
                     |lacking: &ChunkSet| lacking.contains(first) && lacking.lacks_manifest() == (first == 0);
                 if matches!(cx.log.stage(at), Some(Stage::Lacking(lacking)) if wants(lacking)) {
-                    self.fetcher.hold(from);
+                    let reply = ChunkReply { peer: from, at, first };
+                    self.fetcher.on_storing(reply, chunks.len() as u32);
                     self.pace.count(chunks.iter().map(|chunk| chunk.len() as u64).sum());
-                    cx.out.start(Task::Store { peer: from, at, first, chunks });
+                    cx.out.start(Task::Store { reply, chunks });
                 } else if was_asked {
                     self.fetcher.delivered(from);
                 }
@@ -354,8 +359,7 @@ impl Repair {
         self.fetcher.reconsider(peer, has);
     }
 
-    fn on_progress(&mut self, from: Member, cx: &mut Context) {
-        self.fetcher.delivered(from);
+    fn on_progress(&mut self, cx: &mut Context) {
         self.fetcher.count_progress(cx.now);
         (self.progress_at, self.fetched_at) = (cx.now, Some(cx.now));
         cx.schedule.save_soon(cx.now);

@@ -32,8 +32,7 @@ impl Repair {
         if let Some(at) = newest.filter(|&at| fits && would_pay(at, offer.checkpoint_bytes, free_bytes, cx)) {
             under_way.into_iter().for_each(|old| cx.delete_checkpoint(old));
             cx.log.expect_checkpoint();
-            self.list_checkpoint(at, cx);
-            cx.out.tell(crate::Event::Transferring(at));
+            self.begin_transfer(at, cx);
         }
     }
 }

@@ -51,6 +51,8 @@ impl Repair {
         let is_intent =
             self.is_vote_awaited(log) && matches!(log.stage(base), Some(Stage::Lacking(_) | Stage::Written));
         unfinished.retain(|(at, _)| !is_intent || log.skipped().bytes_in(at.end..base.end) == 0);
+        // The disk has never had such an older one, and would only write the state twice.
+        unfinished.retain(|&(at, _)| base.end <= at.end || !self.is_transfer(at));
         unfinished.sort_by_key(|(at, _)| self.hopeless.contains(at));
         for (at, lacking) in unfinished.into_iter().take(MAX_UNFINISHED) {
             requests.extend(chunk_requests(at, lacking, units * u64::from(config.io_unit_chunks)));
@@ -101,8 +103,11 @@ impl Repair {
             };
             requests.extend(entry_requests(holes, size, (units > 1 || are_many).then_some(max_gap)));
         }
-        // A pin keeps a checkpoint for as long as it is wanted, but only so much of the log that leads on from it.
-        if self.fetcher.is_hurried() || log.rebuild_from().is_none() && self.awaited.is_none() {
+        // A pin keeps a checkpoint for as long as it is wanted, but only so much of the log that leads on from it. And if that is
+        // long, the leader may be writing a newer one. The log is then needed later, and the chunks never.
+        let may_be_replaced =
+            log.rebuild_from().is_none() || self.spared_by(log.end(), log) > config.far_bytes;
+        if self.fetcher.is_hurried() || may_be_replaced && self.awaited.is_none() {
             let base = bases(log).last().unwrap_or_default();
             requests.sort_by_key(|request| match request {
                 FetchRequest::AnyCheckpoint => 0,
@@ -126,7 +131,7 @@ impl Repair {
         self.awaited.is_some() || log.awaits_state() || log.skips_after_base()
     }
 
-    fn likeliest_base(&self, log: &Log) -> Option<EntryId> {
+    pub(super) fn likeliest_base(&self, log: &Log) -> Option<EntryId> {
         bases(log).filter(|base| !self.hopeless.contains(base)).last()
     }
 
@@ -157,11 +162,13 @@ impl Repair {
     }
 
     /// Nobody has `request`. If only some bases need it, gives those up and returns true.
-    pub(super) fn try_another_base(&mut self, request: &FetchRequest, Context { log, .. }: &Context) -> bool {
+    pub(super) fn try_another_base(&mut self, request: &FetchRequest, cx: &Context) -> bool {
+        let log = &cx.log;
         let hopeless: Vec<EntryId> = match request {
             FetchRequest::Entries { span, .. } if span.start < log.trim().end => {
                 bases(log).filter(|base| base.end <= span.start).collect()
             }
+            FetchRequest::Chunks { at, .. } if self.is_coming_in(*at, cx) => return true,
             FetchRequest::Chunks { at, .. } => vec![*at],
             FetchRequest::Entries { .. } | FetchRequest::AnyCheckpoint => return false,
         };

@@ -2,10 +2,11 @@
 
 use super::{Outcome, Repair};
 use crate::context::Context;
+use crate::message::Offer;
 use crate::tests::{chain, config, e, founded, holdings, n};
 use crate::{
-    Batch, ChunkSet, Config, EntryRange, FetchRequest, FetchResponse, HardState, Link, Log, Members, Rng,
-    Stage, Task, Time,
+    Batch, ChunkReply, ChunkSet, Config, EntryRange, FetchRequest, FetchResponse, HardState, Link, Log,
+    Members, Rng, Stage, Task, Time,
 };
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -167,7 +168,7 @@ fn a_node_that_is_only_behind_is_not_stalled_while_what_it_skipped_arrives() {
         repair.advance(None, cx) == Outcome::Stalled
     };
     assert_eq!([0, 9, 10].map(|at| is_stalled_at(at, &mut repair, &mut cx)), [false, false, true]);
-    repair.on_progress(n(2), &mut cx);
+    repair.on_progress(&mut cx);
     assert_eq!([11, 14, 15].map(|at| is_stalled_at(at, &mut repair, &mut cx)), [false, false, true]);
 }
 
@@ -205,7 +206,9 @@ fn chunks_that_find_no_room_are_asked_for_again() {
             match repair.fetcher.was_sent(peer).cloned() {
                 Some(FetchRequest::Chunks { at, .. }) => {
                     tries += 1;
-                    repair.on_no_room(peer, at, &mut cx);
+                    let chunks = FetchResponse::Chunks { at, first: 0, chunks: vec![Default::default()] };
+                    repair.on_fetched(peer, chunks, &mut cx);
+                    repair.on_no_room(ChunkReply { peer, at, first: 0 }, &mut cx);
                 }
                 Some(request) => repair.on_refused(peer, &request, e(5), cx.now),
                 None => {}
@@ -286,4 +289,78 @@ fn a_reply_from_between_two_holes_ends_the_sharing_of_requests_only_for_a_while(
         })
         .count();
     assert_eq!(single, 16);
+}
+
+/// It has skipped all of a long log, and has the manifest of a checkpoint of 100 chunks at entry 1000.
+fn transferring() -> (Repair, Context) {
+    let mut log = Log::new(chain(0), holdings(&[]), Default::default(), e(0), e(0), Vec::new(), founded(3));
+    log.adopt(chain(2000), e(0), &founded(3));
+    log.skip_from(0);
+    log.learn_commit(e(2000));
+    let config = Config { far_bytes: 1 << 10, ..config() };
+    let mut cx = Context::new(config, Time::ZERO, Rng::new(0), HardState::default(), log);
+    cx.review_members();
+    let mut repair = Repair::new(&cx.config, cx.now, Vec::new());
+    repair.begin_transfer(e(1000), &mut cx);
+    store(&mut repair, [0..1, 101..u32::MAX].into(), &mut cx);
+    (repair, cx)
+}
+
+fn store(repair: &mut Repair, chunks: Vec<std::ops::Range<u32>>, cx: &mut Context) {
+    repair.on_stored(ChunkReply { peer: n(2), at: e(1000), first: chunks[0].start }, Some(chunks), cx);
+}
+
+#[test]
+fn a_peer_is_asked_for_more_chunks_while_its_last_are_stored() {
+    let (mut repair, cx) = transferring();
+    let request = |first| FetchRequest::Chunks { at: e(1000), chunks: first..first + 2 };
+    let reply = |first| ChunkReply { peer: n(2), at: e(1000), first };
+    let (fetcher, peer) = (&mut repair.fetcher, Members::default().with(n(2)));
+    for first in [2, 4] {
+        assert!(!fetcher.is_busy(n(2)));
+        fetcher.reserve(n(2), request(first));
+        fetcher.send(n(2), cx.now);
+        fetcher.on_storing(reply(first), 2);
+    }
+    assert!(fetcher.is_busy(n(2)) && fetcher.is_asked_for(peer, &request(2)));
+    fetcher.on_not_stored(reply(4), cx.now);
+    assert!(!fetcher.is_busy(n(2)) && !fetcher.is_asked_for(peer, &request(4)));
+    assert_eq!([2, 4].map(|first| fetcher.willing(peer, &request(first)).is_empty()), [false, true]);
+}
+
+#[test]
+fn a_newer_checkpoint_is_taken_only_if_that_leaves_less_to_fetch() {
+    let (mut repair, mut cx) = transferring();
+    let checkpoint_bytes = 100 * cx.config.chunk_bytes();
+    let newer = e(1000 + checkpoint_bytes / 2 / e(1).end);
+    let offer = Offer { history: cx.committed_history(), checkpoints: vec![newer], checkpoint_bytes };
+    assert_eq!(repair.choose_checkpoint(&offer, |_| true, &cx), Some(newer));
+    store(&mut repair, [1..30, 30..60].into(), &mut cx);
+    assert_eq!(repair.choose_checkpoint(&offer, |_| true, &cx), None);
+}
+
+#[test]
+fn a_late_reply_makes_no_checkpoint_hopeless_that_is_coming_in() {
+    let (mut repair, mut cx) = transferring();
+    let is_hopeless = [(), ()].map(|()| {
+        repair.try_another_base(&FetchRequest::Chunks { at: e(1000), chunks: 1..2 }, &cx);
+        cx.now += cx.config.election_timeout;
+        repair.hopeless.contains(&e(1000))
+    });
+    assert_eq!(is_hopeless, [false, true]);
+}
+
+#[test]
+fn a_fetched_checkpoint_is_a_base_at_once_and_ages_only_once_it_is_read_back() {
+    let (mut repair, mut cx) = transferring();
+    store(&mut repair, [1..50, 50..101].into(), &mut cx);
+    assert_eq!(cx.log.rebuild_from(), Some(e(1000)));
+    let mut stage_after_long = |cx: &mut Context| {
+        cx.now += cx.config.fsync_window * 10;
+        crate::retention::Retention::default().do_chores(&[], true, cx);
+        let stage = cx.log.stage(e(1000)).cloned();
+        repair.on_checkpoint_whole(e(1000), cx);
+        stage
+    };
+    assert_eq!([(), ()].map(|()| stage_after_long(&mut cx)), [Some(Stage::UNREAD), Some(Stage::Aged)]);
 }

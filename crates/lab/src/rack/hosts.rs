@@ -178,7 +178,11 @@ impl<'a> Hosts<'a> {
             let told = (plan.tell_budget || plan.private_shares).then(|| plan.budget_for(neighbours));
             let (verify, budget) = if naive { ("full", Some(0)) } else { ("budget", told) };
             if host.node.has_faulty_disk() {
-                host.node.steer(Faults { unjournalled: true, latency: plan.disk_latency, ..Faults::default() })?;
+                host.node.steer(Faults {
+                    unjournalled: true,
+                    latency: plan.disk_latency,
+                    ..Faults::default()
+                })?;
             }
             let usual = host.node.args.clone();
             host.node.args.push(format!("--verify-on-start={verify}"));
@@ -229,7 +233,8 @@ impl<'a> Hosts<'a> {
         }
         each(&mut self.hosts, |host| {
             let drops = plan.planned_damage(outage, host.record.cluster, host.record.member).dropped_fsyncs;
-            let faults = Faults { dropped_syncs: drops.into(), latency: plan.disk_latency, ..Faults::default() };
+            let faults =
+                Faults { dropped_syncs: drops.into(), latency: plan.disk_latency, ..Faults::default() };
             if host.loses_power() { host.node.steer(faults) } else { Ok(()) }
         })?;
         ensure!(

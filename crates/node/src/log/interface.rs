@@ -415,8 +415,9 @@ impl Replica {
     /// node's, or its log, or an election waits for a peer that needs a newer one.
     pub fn wants_checkpoint(&self, at: EntryId, state_bytes: u64) -> bool {
         self.opened().is_some_and(|Open { consensus, checkpointer, .. }| {
+            let writing = checkpointer.progress().map(|(at, _)| at);
             let is_awaited =
-                at == consensus.log().commit() && consensus.is_checkpoint_awaited(at, state_bytes);
+                at == consensus.log().commit() && consensus.is_checkpoint_awaited(at, state_bytes, writing);
             (is_awaited || consensus.wants_checkpoint(at) && !checkpointer.is_busy())
                 && !checkpointer.is_resting(self.now())
         })

@@ -76,7 +76,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use successor::ForeignPeers;
-use work::{Backfill, Backlog, Checkpointer, Gatherer, RanOut, ReadBack, Room, Slices};
+use work::{Backfill, Backlog, Checkpointer, Gatherer, KeptChunks, RanOut, Room, Slices, Verification};
 
 /// One member's copy of the log, in whatever state its disk is.
 pub struct Replica {
@@ -178,7 +178,9 @@ struct Open {
     backlog: Backlog,
     gatherer: Gatherer,
     slices: Slices,
-    read_back: Option<ReadBack>,
+    kept_chunks: Option<KeptChunks>,
+    /// Those that are pausing.
+    verifications: Vec<Verification>,
     checkpointer: Checkpointer,
     scrubber: Scrubber,
     /// The last intact entry, if what followed it at boot was neither an entry nor an unfinished write.

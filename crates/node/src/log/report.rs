@@ -10,7 +10,7 @@ use crate::status::{
 };
 use caulk_consensus::{
     Condition, Configuration, Consensus, DirectoryId, EntryRange, Event, Exposure, KeeperInfo, Member,
-    MemberInfo, RoleName, Stage, Step,
+    MemberInfo, RoleName, Step,
 };
 use caulk_storage::Boot;
 
@@ -225,7 +225,7 @@ impl Open {
         (status.last_term, status.commit_term) = (end.term_index().term.0, commit.term_index().term.0);
         status.checkpoint_index = log.rebuild_from().map_or(0, |at| at.index.0);
         (status.log_bytes, status.lacking_bytes) = (log.holdings().bytes(), consensus.lacking_bytes());
-        let unread = log.checkpoints().iter().any(|held| held.stage == Stage::Written);
+        let unread = log.checkpoints().iter().any(|held| held.stage.is_unread());
         let has_skipped = log.may_serve() && !log.is_complete();
         // A pass over an empty disk is quickly made, and the node may not yet know what it lacks.
         let has_the_log = log.is_complete() && log.end().index.0 > 0;

@@ -24,6 +24,8 @@ const TIME_ON_START: Duration = Duration::from_millis(500);
 const SWAMPED: Duration = Duration::from_millis(5);
 /// A follower's scrubber leaves the disk to the loading of the state for this long. It may never catch up.
 const WAIT_FOR_STATE: Duration = Duration::from_secs(2);
+/// It leaves it for this long to the fetching of log that the node has skipped, which has one copy fewer until then.
+const WAIT_FOR_SKIPPED: Duration = Duration::from_secs(30);
 /// How soon to look again whether the node knows where its log ends.
 const WAIT_FOR_LOG: Duration = Duration::from_millis(500);
 /// Blank space holds nothing of value, and may be most of an idle node's bytes.
@@ -225,10 +227,12 @@ impl Open {
         // The whole cluster waits for a leader that has yet to load its state. But if the disk is damaged, the loading
         // waits for the scrubber: by itself it would stop at each damaged entry in turn.
         let leads = self.consensus.leader().is_some_and(|(leader, _)| leader == context.contacts.me());
-        if !context.loaded.holds_whole_state()
-            && !pacing.has_met_damage()
-            && (leads || now < pacing.calm_since() + WAIT_FOR_STATE)
-        {
+        let awaits_state =
+            !context.loaded.holds_whole_state() && (leads || now < pacing.calm_since() + WAIT_FOR_STATE);
+        let awaits_log = self.consensus.leader().is_some()
+            && self.consensus.log().lacks_skipped()
+            && now < pacing.calm_since() + WAIT_FOR_SKIPPED;
+        if (awaits_state || awaits_log) && !pacing.has_met_damage() {
             pacing.put_off_until(now + config.heartbeat_interval);
             return None;
         }

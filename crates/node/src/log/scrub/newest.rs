@@ -8,9 +8,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 /// For how many election timeouts a node that acknowledges leaves a crowded disk to its clients and the machine's other starts.
-const TIMEOUTS_OF_COURTESY: u32 = 3;
+const TIMEOUTS_OF_COURTESY: u32 = 2;
 /// If it is still crowded then, the node waits for up to so many more.
-const TIMEOUTS_OF_SPREAD: u32 = 5;
+const TIMEOUTS_OF_SPREAD: u32 = 1;
 /// How many of its own syncs it waits for a leader that has kept its term.
 const SYNCS_FOR_A_LEADER: u32 = 4;
 /// A backlog begins to arrive within this many heartbeats.
@@ -130,7 +130,7 @@ fn a_backlog_lasts_while_the_log_grows_faster_than_any_usual_load() {
 
 #[test]
 fn a_rack_on_a_crowded_disk_does_not_read_at_once() {
-    let (config, mut by_second) = (Config::new("n1".into(), "N1".into(), Vec::new()), [0; 9]);
-    (0..600).for_each(|seed| by_second[wait_on_a_crowded_disk(seed, &config).as_secs() as usize] += 1);
-    assert!(by_second[..3] == [0; 3] && by_second.iter().all(|&nodes| nodes < 160), "{by_second:?}");
+    let (config, mut by_fifth) = (Config::new("n1".into(), "N1".into(), Vec::new()), [0; 16]);
+    (0..600).for_each(|seed| by_fifth[wait_on_a_crowded_disk(seed, &config).as_millis() as usize / 200] += 1);
+    assert!(by_fifth[..10] == [0; 10] && by_fifth.iter().all(|&nodes| nodes < 160), "{by_fifth:?}");
 }

@@ -1,7 +1,7 @@
 //! The priority at which a serving node fetches the old log that it skipped.
 //!
-//! That must not keep its state from loading, and is usually soon done. But until it is, the old log has one copy fewer. So a
-//! backfill that lasts goes ahead of the machine's checkpoints, which have a share of the budget of their own.
+//! That must not keep its state from loading. But until it is done, the old log has one copy fewer, and the node is not ready. So once
+//! the state is loaded, a backfill goes ahead of the machine's checkpoints, which have a share of the budget of their own.
 //!
 //! It pauses while the node is behind its leader. Clients are counted for only three quarters of the budget, so a backfill would always
 //! get the rest, and its fill as much again. At a node's usual share that leaves nothing to catch up with (H300).
@@ -10,13 +10,11 @@ use crate::job::Priority;
 use caulk_consensus::{Loaded, Time};
 use std::time::Duration;
 
-const YIELDS_FOR: Duration = Duration::from_secs(10);
 /// A node that has not caught up by then may never do so.
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct Backfill {
-    began_at: Option<Time>,
     behind_since: Option<Time>,
 }
 
@@ -26,9 +24,8 @@ impl Backfill {
         self.behind_since.is_some_and(|since| now < since + LONGEST_PAUSE)
     }
 
-    pub fn next_priority(&mut self, loaded: Loaded, now: Time) -> Priority {
-        let has_lasted = *self.began_at.get_or_insert(now) + YIELDS_FOR <= now;
-        if has_lasted && loaded.holds_whole_state() { Priority::Room } else { Priority::Checkpoint }
+    pub fn priority(loaded: Loaded) -> Priority {
+        if loaded.holds_whole_state() { Priority::Room } else { Priority::Checkpoint }
     }
 }
 
@@ -46,10 +43,8 @@ mod tests {
 
     /// H251.
     #[test]
-    fn a_backfill_yields_to_checkpoints_only_at_first() {
-        let mut backfill = Backfill::default();
-        let priorities =
-            [100, 109, 110].map(|second| backfill.next_priority(Loaded::Whole, Time::from_secs(second)));
+    fn a_backfill_yields_to_checkpoints_only_until_the_state_is_loaded() {
+        let priorities = [Loaded::No, Loaded::Cold, Loaded::Whole].map(Backfill::priority);
         assert_eq!(priorities, [Priority::Checkpoint, Priority::Checkpoint, Priority::Room]);
     }
 }

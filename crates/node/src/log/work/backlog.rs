@@ -25,6 +25,7 @@ impl Open {
     /// A write that `took` so long has added so many `bytes` to the log.
     pub(in crate::log) fn note_write(&mut self, context: &Context, bytes: u64, took: Duration) {
         let config = &context.config;
+        self.slices.note_write(took);
         if bytes >= config.io_unit_bytes / WRITES_PER_UNIT && took >= config.heartbeat_interval / 2 {
             self.note_backlog(context);
         }
@@ -35,7 +36,7 @@ impl Open {
     }
 
     pub(in crate::log) fn review_backlog(&mut self, context: &Context) {
-        if self.consensus.awaits_commit() || self.room.awaits_spare() {
+        if self.room.awaits_spare() {
             self.note_backlog(context);
         }
         let latest = context.now() + context.config.election_timeout * TIMEOUTS;

@@ -16,7 +16,7 @@ mod tasks;
 
 pub use backfill::Backfill;
 pub use backlog::Backlog;
-pub use checkpoints::{Checkpointer, ChunkRun, Copies, CopyStep, ReadBack, next_copy};
+pub use checkpoints::{Checkpointer, ChunkRun, Copies, CopyStep, KeptChunks, Verification, next_copy};
 pub use gatherer::Gatherer;
 pub use room::{RanOut, Room};
 pub use slices::Slices;
@@ -26,7 +26,7 @@ use super::scrub::Scrubbed;
 use super::{Context, Open, Replica};
 use crate::api::Output;
 use crate::job::{Done, Job, Pace, Priority};
-use caulk_consensus::{Batch, FetchResponse, Member, Offset, Spans, Task, WriteNumber};
+use caulk_consensus::{Batch, FetchResponse, Member, Offset, Spans, WriteNumber};
 use caulk_storage::{Failure, FetchedSegment, ReadError, SavedMaps, Spare};
 use std::ops::Range;
 
@@ -137,9 +137,10 @@ impl Open {
                 Outcome::Removed
             });
         }
-        self.drop_needless_read_back(context);
+        self.drop_needless_chunks(context);
         self.time_deletion(context);
         self.room.take_held().into_iter().for_each(|task| self.start_task(context, task));
+        self.resume_verifying(context);
         self.write_gathered(context);
         self.prepare_segment(context);
         self.keep_maps(context);
@@ -169,10 +170,6 @@ impl Open {
             Outcome::Checked(checked) => {
                 checked.as_ref().err().cloned().map_or(Ok(()), |span| self.examine_log(context, span))?;
                 self.consensus.handle_checked(context.now(), checked.ok());
-            }
-            // The first are asked for with the target, before any leader has been heard.
-            Outcome::Allowed(peer) if self.consensus.awaits_commit() => {
-                self.room.hold(Task::Allowance { peer, bytes: 0 })
             }
             Outcome::Allowed(peer) => self.consensus.handle_allowance(context.now(), peer),
             Outcome::Checkpoint(outcome) => self.finish_checkpoint_job(context, outcome)?,

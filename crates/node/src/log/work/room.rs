@@ -314,10 +314,7 @@ impl Open {
 
     /// How far the log can still grow, beyond what is about to be written.
     fn log_room(&self) -> u64 {
-        let log = self.consensus.log();
-        // By the time that the end of its target is committed, the leader has as much again for it.
-        let expected = if self.consensus.awaits_commit() { log.end().end - log.commit().end } else { 0 };
-        if self.room.awaits_spare() { 0 } else { self.storage.room().saturating_sub(expected) }
+        if self.room.awaits_spare() { 0 } else { self.storage.room() }
     }
 
     pub(super) fn prepare_segment(&mut self, context: &mut Context) {

@@ -8,8 +8,13 @@ use crate::log::{Context, Open};
 use caulk_consensus::{Batch, EntryRange, Offset, Time};
 use caulk_storage::{Failure, ids};
 use std::ops::Range;
+use std::time::Duration;
 
 const SLICES_PER_UNIT: u64 = 8;
+/// Each slice of skipped log costs a save. So where writes are slow, slices are larger: enough for so many I/O units in an election
+/// timeout, but no fewer than so many to a unit (journal/what-a-vote-waits-for.md).
+const UNITS_PER_TIMEOUT: f64 = 8.0;
+const FEWEST_SLICES_PER_UNIT: u64 = 2;
 /// No more is fetched while so many I/O units wait.
 const MOST_UNITS: u64 = 2;
 
@@ -21,6 +26,8 @@ pub struct Slices {
     grown: Option<(Offset, Time)>,
     /// Where it ended when the last slices were let go.
     fed_at: Offset,
+    /// About how long the log's writes have taken lately.
+    write_time: Duration,
 }
 
 /// Batches that follow each other.
@@ -35,6 +42,16 @@ impl Slices {
     pub(super) fn is_backed_up(&self, config: &Config) -> bool {
         self.waiting.iter().map(|it| it.span.end - it.span.start).sum::<u64>()
             >= MOST_UNITS * config.io_unit_bytes
+    }
+
+    pub(super) fn note_write(&mut self, took: Duration) {
+        self.write_time = (self.write_time * 3 + took) / 4;
+    }
+
+    fn size(&self, config: &Config) -> u64 {
+        let unit = config.io_unit_bytes;
+        let units = UNITS_PER_TIMEOUT * self.write_time.div_duration_f64(config.election_timeout);
+        ((units * unit as f64) as u64).clamp(unit / SLICES_PER_UNIT, unit / FEWEST_SLICES_PER_UNIT)
     }
 
     fn are_clients_busy(&self, now: Time) -> bool {
@@ -107,7 +124,7 @@ impl Open {
                 let mut after = lacking.range.after;
                 let ranges =
                     ids(&lacking).map(|last| EntryRange { after: std::mem::replace(&mut after, last), last });
-                let parts = cut(ranges, config.io_unit_bytes / SLICES_PER_UNIT, block_bytes);
+                let parts = cut(ranges, self.slices.size(config), block_bytes);
                 for part in parts.iter().filter_map(|part| lacking.within(part)) {
                     self.slices.add(part, block_bytes, context.now() + config.election_timeout);
                 }
@@ -164,6 +181,17 @@ mod tests {
         let parts = cut(ends.windows(2).map(|it| range(it[0], it[1])), 2 * BLOCK, BLOCK);
         let spans = Vec::from_iter(parts.iter().map(EntryRange::span));
         assert_eq!(spans, [30..100, 100..300, 300..400, 400..900, 900..1000, 1000..1050]);
+    }
+
+    #[test]
+    fn slices_are_larger_where_writes_are_slow() {
+        let config = Config::new("n1".into(), "N1".into(), Vec::new());
+        let kibibytes = |ms| {
+            let mut slices = Slices::default();
+            (0..100).for_each(|_| slices.note_write(Duration::from_millis(ms)));
+            slices.size(&config) >> 10
+        };
+        assert_eq!([2, 40, 5000].map(kibibytes), [128, 327, 512]);
     }
 
     #[test]

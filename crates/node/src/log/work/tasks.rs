@@ -1,7 +1,7 @@
 //! Runs each of consensus's tasks as a job: reading for a peer, and storing or verifying a checkpoint.
 
 use super::checkpoints::read_for_peer;
-use super::{Outcome, size_of_batches, size_of_response};
+use super::{Backfill, Outcome, size_of_batches, size_of_response};
 use crate::job::{Pace, Priority};
 use crate::log::{Context, Open};
 use caulk_consensus::{Batch, EntryId, FetchRequest, FetchResponse, Member, Offset, Task};
@@ -41,7 +41,6 @@ impl Open {
             }
             Task::Allowance { .. }
                 if self.awaits_room(context)
-                    || self.consensus.awaits_commit()
                     || self.gives_way(context)
                     || self.backfill_waits(context)
                     || self.gatherer.is_backed_up(context)
@@ -57,18 +56,14 @@ impl Open {
                     Outcome::Allowed(peer)
                 })
             }
-            Task::Store { peer, at, first, chunks } => self.start_store(context, peer, at, first, chunks),
+            Task::Store { reply, chunks } => self.start_store(context, reply, chunks),
             Task::Verify(at) => self.start_verify(context, at),
             Task::Search { at, manifest } => self.start_search(context, at, manifest),
         }
     }
 
-    pub(super) fn fetching_priority(&mut self, context: &Context) -> Priority {
-        if self.fetches_only_backfill() {
-            self.backfill.next_priority(context.loaded, context.now())
-        } else {
-            self.repair_priority()
-        }
+    pub(super) fn fetching_priority(&self, context: &Context) -> Priority {
+        if self.fetches_only_backfill() { Backfill::priority(context.loaded) } else { self.repair_priority() }
     }
 
     fn fetches_only_backfill(&self) -> bool {

@@ -1,5 +1,5 @@
-//! Writes the checkpoints that the service asks for. Each is read back before it counts, since the log is trimmed on
-//! the strength of it.
+//! Writes the checkpoints that the service asks for. Each is read back before it ages, since the log is trimmed on
+//! the strength of it. One that a peer waits for is offered first.
 
 use super::Outcome;
 use crate::api::Chunks;
@@ -7,7 +7,7 @@ use crate::api::Level;
 use crate::job::Priority;
 use crate::log::work::pay;
 use crate::log::{Context, Open};
-use caulk_consensus::{ChunkSet, EntryId, Time};
+use caulk_consensus::{Checkpoint, ChunkSet, EntryId, Stage, Time};
 use caulk_storage::Failure;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -28,13 +28,15 @@ pub struct Checkpointer {
     next: Option<(EntryId, Chunks)>,
     /// The entry of the one that is being written.
     writing: Option<EntryId>,
+    /// The next waits, for a newer one may soon take its place.
+    is_put_off: bool,
     /// After a failure, none is asked for until then.
     rests_until: Time,
     /// For the job to see: it should make no pauses.
     is_urgent: Arc<AtomicBool>,
     /// The size of the state at the last request.
     state_bytes: u64,
-    /// For the job to see: an election waits for this checkpoint, or for the next.
+    /// For the job to see: a peer's vote waits for this checkpoint, or for the next.
     is_awaited: Arc<AtomicBool>,
     /// For the job to see: checkpoints have fallen behind the log, so that each start would replay more than the last.
     is_overdue: Arc<AtomicBool>,
@@ -50,7 +52,7 @@ impl Checkpointer {
     }
 
     pub fn is_ready(&self) -> bool {
-        self.next.is_some() && self.writing.is_none()
+        self.next.is_some() && self.writing.is_none() && !self.is_put_off
     }
 
     pub fn is_busy(&self) -> bool {
@@ -73,14 +75,15 @@ impl Open {
         if let Some(at) = self.checkpointer.writing {
             self.checkpointer.is_urgent.store(self.is_checkpoint_urgent(at, context), Relaxed);
         }
-        self.checkpointer.is_awaited.store(self.consensus.is_checkpoint_awaited(commit, bytes), Relaxed);
+        self.checkpointer
+            .is_awaited
+            .store(self.consensus.is_checkpoint_awaited(commit, bytes, None), Relaxed);
         self.checkpointer.is_overdue.store(self.is_checkpoint_overdue(context), Relaxed);
         let is_cramped = self.is_pressed(context) || !self.room.has_free(STATES_OF_ROOM * bytes);
         self.checkpointer.is_cramped.store(is_cramped, Relaxed);
-        let Some((at, chunks)) = self.checkpointer.next.take_if(|_| self.checkpointer.writing.is_none())
-        else {
-            return;
-        };
+        self.checkpointer.is_put_off = self.is_passing_checkpoint_points(context);
+        let is_ready = self.checkpointer.is_ready();
+        let Some((at, chunks)) = self.checkpointer.next.take_if(|_| is_ready) else { return };
         let log = self.consensus.log();
         let had = log.checkpoints().iter().any(|held| held.at == at && held.lacking().is_none());
         if had || at == EntryId::GENESIS || !self.consensus.accepts_checkpoint(at) {
@@ -94,7 +97,7 @@ impl Open {
         let (is_awaited, done_bytes) =
             (self.checkpointer.is_awaited.clone(), self.checkpointer.done_bytes.clone());
         let raises = [
-            (is_awaited.clone(), AWAITED),
+            (is_awaited.clone(), if self.consensus.leader().is_some() { Priority::Repair } else { AWAITED }),
             (self.checkpointer.is_overdue.clone(), Priority::Repair),
             (self.checkpointer.is_cramped.clone(), Priority::Client),
         ];
@@ -108,8 +111,17 @@ impl Open {
                 done_bytes.fetch_add(bytes, Relaxed);
             };
             let written = checkpoints.write(at, &temporary, chunks, spend);
-            Outcome::Checkpointed { at, bad: written.map(|()| checkpoints.verify(at, 0, u64::MAX, spend).0) }
+            let read_back =
+                |()| (!is_awaited.load(Relaxed)).then(|| checkpoints.verify(at, 0, u64::MAX, spend).0);
+            Outcome::Checkpointed { at, bad: written.map(read_back) }
         });
+    }
+
+    /// A follower that is catching up passes many within W. None frees any room until it has aged, and together they could fill the disk.
+    fn is_passing_checkpoint_points(&self, context: &Context) -> bool {
+        let is_ageing = |it: &Checkpoint| matches!(it.stage, Stage::Verified { .. }) && !it.stage.is_unread();
+        self.consensus.lag_bytes() > context.config.io_unit_bytes
+            && self.consensus.log().checkpoints().last().is_some_and(is_ageing)
     }
 
     /// Whether the newest that is asked for lies over two intervals past the last that is whole, and is worth hurrying.
@@ -138,7 +150,7 @@ impl Open {
         &mut self,
         context: &mut Context,
         at: EntryId,
-        bad: Result<ChunkSet, Failure>,
+        bad: Result<Option<ChunkSet>, Failure>,
     ) -> Result<(), Failure> {
         // A damaged checkpoint of the same name may have been given up meanwhile, and this file with it.
         if self.consensus.is_deleting_checkpoint(at) {
@@ -150,7 +162,10 @@ impl Open {
         match bad {
             Ok(bad) if self.storage.has_checkpoint_file(at) => {
                 context.counters.checkpoints_written += 1;
-                self.consensus.handle_checkpoint(context.now(), at, bad);
+                match bad {
+                    Some(bad) => self.consensus.handle_checkpoint(context.now(), at, bad),
+                    None => self.consensus.handle_unread_checkpoint(context.now(), at),
+                }
             }
             Ok(_) => {}
             Err(failure) => {

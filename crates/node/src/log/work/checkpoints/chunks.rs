@@ -1,43 +1,51 @@
-//! The chunks of a checkpoint that is under repair: reading them for a peer, storing them, and reading them back.
+//! The chunks of a checkpoint that is under repair: reading them for a peer, storing them, and keeping them for the loading.
 //!
 //! The first chunk is the manifest. By that, a node checks the others, and finds those that its other checkpoints have already.
 
 use super::Outcome;
 use crate::log::{Context, Open, Replica};
 use bytes::Bytes;
-use caulk_consensus::{ChunkSet, EntryId, FetchResponse, Loaded, Member};
+use caulk_consensus::{ChunkReply, EntryId, FetchResponse, Loaded};
 use caulk_storage::{ReadError, Reader};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 /// A reply takes no further chunk once it has this many I/O units. The peer asks by number, and a chunk is as large as
 /// the value in it, so a few could be more than a link accepts.
 const UNITS_OF_CHUNKS: u64 = 16;
 
-/// The first chunks of a checkpoint that has been read back whole, while the node has no state. The loading that follows need not read
-/// them again, which would be a third of all that a fetched checkpoint costs the disk. There are no more than the old versions
-/// that a replay may keep, since an old state may still be in memory beside them.
-pub struct ReadBack {
+/// Chunks of a checkpoint that have been checked, as they were stored or read back, while the node has no state. The loading that follows
+/// need not read them. There are no more than the old versions that a replay may keep, since an old state may still be in memory beside them.
+pub struct KeptChunks {
     at: EntryId,
-    chunks: Vec<Bytes>,
+    chunks: BTreeMap<u32, Bytes>,
+    room: u64,
+}
+
+impl KeptChunks {
+    pub(super) fn new(at: EntryId, context: &Context) -> KeptChunks {
+        let room = if context.loaded == Loaded::No { context.config.old_version_bytes() } else { 0 };
+        KeptChunks { at, chunks: BTreeMap::new(), room }
+    }
+
+    pub(super) fn keep(&mut self, number: u32, chunk: Bytes) {
+        self.room = self.room.saturating_sub(chunk.len() as u64);
+        self.chunks.extend((self.room > 0).then_some((number, chunk)));
+    }
 }
 
 impl Replica {
     /// Those chunks of the checkpoint `at` this entry, from the first on, that need not be read.
     pub fn take_read_back(&mut self, at: EntryId) -> Vec<Bytes> {
-        let taken = self.with_open(|open, _| Ok(open.read_back.take().filter(|it| it.at == at)));
-        taken.flatten().map(|it| it.chunks).unwrap_or_default()
+        let taken = self.with_open(|open, _| Ok(open.kept_chunks.take_if(|it| it.at == at)));
+        let numbered = taken.flatten().into_iter().flat_map(|it| it.chunks);
+        (1..).zip(numbered).map_while(|(place, (number, chunk))| (place == number).then_some(chunk)).collect()
     }
 }
 
 impl Open {
-    pub(in crate::log) fn start_store(
-        &self,
-        context: &mut Context,
-        peer: Member,
-        at: EntryId,
-        first: u32,
-        chunks: Vec<Bytes>,
-    ) {
+    pub(in crate::log) fn start_store(&self, context: &mut Context, reply: ChunkReply, chunks: Vec<Bytes>) {
+        let ChunkReply { at, first, .. } = reply;
         context.counters.bytes_fetched += chunks.iter().map(|chunk| chunk.len() as u64).sum::<u64>();
         let (checkpoints, donors) = (self.storage.checkpoints().clone(), self.donors());
         if first == 0 {
@@ -45,37 +53,24 @@ impl Open {
         }
         self.start_checkpoint_job(context, "store", self.repair_priority(), move |pace| {
             let stored = checkpoints.store(at, first, &chunks, &donors, &mut |bytes| pace.spend(bytes));
-            Outcome::Stored { peer, at, stored }
+            Outcome::Stored { reply, chunks, stored }
         });
     }
 
-    pub(in crate::log) fn start_verify(&self, context: &mut Context, at: EntryId) {
-        let checkpoints = self.storage.checkpoints().clone();
-        let mut room = if context.loaded == Loaded::No { context.config.old_version_bytes() } else { 0 };
-        self.start_checkpoint_job(context, "verify", self.verification_priority(at), move |pace| {
-            let mut chunks = Vec::new();
-            let keep = &mut |chunk: Bytes| {
-                room = room.saturating_sub(chunk.len() as u64);
-                chunks.extend((room > 0).then_some(chunk));
-            };
-            let (bad, _) = checkpoints.verify_each(at, 0, u64::MAX, &mut |bytes| pace.spend(bytes), keep);
-            Outcome::Verified { bad, read_back: ReadBack { at, chunks } }
-        });
-    }
-
-    pub(super) fn on_verified(&mut self, context: &Context, read_back: ReadBack, bad: ChunkSet) {
-        let at = read_back.at;
-        // The chunks after a bad one would be out of place.
-        let is_whole = bad.is_empty();
-        self.consensus.handle_verified(context.now(), at, bad);
-        if is_whole && self.consensus.log().rebuild_from() == Some(at) {
-            self.read_back = Some(read_back);
+    /// These `chunks` have been stored. Only those of the newest checkpoint are kept.
+    pub(super) fn keep_chunks(&mut self, context: &Context, at: EntryId, first: u32, chunks: Vec<Bytes>) {
+        self.kept_chunks.take_if(|it| it.at.end < at.end);
+        let kept = self.kept_chunks.get_or_insert_with(|| KeptChunks::new(at, context));
+        if kept.at == at && first > 0 {
+            (first..).zip(chunks).for_each(|(number, chunk)| kept.keep(number, chunk));
         }
     }
 
-    pub(in crate::log) fn drop_needless_read_back(&mut self, context: &Context) {
-        let base = self.consensus.log().rebuild_from();
-        self.read_back.take_if(|it| context.loaded != Loaded::No || base != Some(it.at));
+    pub(in crate::log) fn drop_needless_chunks(&mut self, context: &Context) {
+        let log = self.consensus.log();
+        let is_passed =
+            |at: EntryId| log.stage(at).is_none() || log.rebuild_from().is_some_and(|it| at.end < it.end);
+        self.kept_chunks.take_if(|it| context.loaded != Loaded::No || is_passed(it.at));
     }
 
     pub(in crate::log) fn start_search(&self, context: &mut Context, at: EntryId, manifest: Option<Bytes>) {

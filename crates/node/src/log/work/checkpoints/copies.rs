@@ -6,7 +6,7 @@
 use super::chunks::first_few;
 use crate::log::{Context, Open};
 use bytes::Bytes;
-use caulk_consensus::{Chain, Checkpoint, ChunkSet, EntryId, Manifest, Stage};
+use caulk_consensus::{Chain, Checkpoint, ChunkReply, ChunkSet, EntryId, Manifest, Stage};
 use serde::{Deserialize, Serialize};
 
 /// A member reads or stores this many I/O units in one step, on its own thread.
@@ -143,7 +143,8 @@ impl Open {
         let held = self.consensus.log().checkpoints().iter().find(|held| held.at == at);
         if first > 0 && held.and_then(Checkpoint::lacking).is_some_and(|lacking| !lacking.lacks_manifest()) {
             let stored = self.storage.checkpoints().store(at, first, &bytes, &[], &mut |_| {});
-            self.consensus.handle_stored(context.now(), context.contacts.me(), at, stored.ok());
+            let reply = ChunkReply { peer: context.contacts.me(), at, first };
+            self.consensus.handle_stored(context.now(), reply, stored.ok());
         }
     }
 }

@@ -6,24 +6,27 @@
 mod checkpointer;
 mod chunks;
 mod copies;
+mod verification;
 
 pub use checkpointer::Checkpointer;
-pub use chunks::ReadBack;
+pub use chunks::KeptChunks;
 pub(super) use chunks::read_for_peer;
 pub use copies::{ChunkRun, Copies, CopyStep, next_copy};
+pub use verification::Verification;
 
 use crate::job::{Pace, Priority};
 use crate::log::{Context, Open};
 use bytes::Bytes;
-use caulk_consensus::{ChunkSet, EntryId, Member};
+use caulk_consensus::{ChunkReply, ChunkSet, EntryId};
 use caulk_storage::{Failure, NotStored, Suspect};
 use std::ops::Range;
 
 pub(super) enum Outcome {
-    Stored { peer: Member, at: EntryId, stored: Result<Vec<Range<u32>>, NotStored> },
-    Verified { read_back: ReadBack, bad: ChunkSet },
+    Stored { reply: ChunkReply, chunks: Vec<Bytes>, stored: Result<Vec<Range<u32>>, NotStored> },
+    Verified(Verification),
     Searched { at: EntryId, bad: ChunkSet, manifest: Option<Bytes> },
-    Checkpointed { at: EntryId, bad: Result<ChunkSet, Failure> },
+    // With `None` it has not been read back.
+    Checkpointed { at: EntryId, bad: Result<Option<ChunkSet>, Failure> },
 }
 
 impl Open {
@@ -42,25 +45,23 @@ impl Open {
         if self.consensus.log().is_whole() { Priority::Checkpoint } else { self.repair_priority() }
     }
 
-    /// No vote waits for a new checkpoint to be read back, as long as an older one does as well.
-    fn verification_priority(&self, at: EntryId) -> Priority {
-        if self.consensus.log().has_use_for(at) { self.checkpoint_priority() } else { Priority::Checkpoint }
-    }
-
     pub(super) fn finish_checkpoint_job(
         &mut self,
         context: &mut Context,
         outcome: Outcome,
     ) -> Result<(), Failure> {
         match outcome {
-            Outcome::Stored { peer, at, stored } => {
-                let has_failed = stored.is_err();
+            Outcome::Stored { reply, chunks, stored } => {
+                let (at, has_failed) = (reply.at, stored.is_err());
+                if !has_failed {
+                    self.keep_chunks(context, at, reply.first, chunks);
+                }
                 let is_full = stored == Err(NotStored::NoRoom);
                 self.room.on_checkpoint(is_full);
                 if is_full {
-                    self.consensus.handle_no_room_to_store(context.now(), peer, at);
+                    self.consensus.handle_no_room_to_store(context.now(), reply);
                 } else {
-                    self.consensus.handle_stored(context.now(), peer, at, stored.ok());
+                    self.consensus.handle_stored(context.now(), reply, stored.ok());
                 }
                 if has_failed {
                     // The disk may be full, and a log that waits for a checkpoint uses up no trimmed segment.
@@ -69,7 +70,7 @@ impl Open {
                     self.examine(context, Suspect::Checkpoint { at, chunk: 0 })?;
                 }
             }
-            Outcome::Verified { read_back, bad } => self.on_verified(context, read_back, bad),
+            Outcome::Verified(verification) => self.on_verified(context, verification),
             Outcome::Searched { at, bad, manifest } => {
                 self.consensus.handle_searched(context.now(), at, bad, manifest)
             }
