@@ -27,6 +27,7 @@ The entries assume that you know Raft and etcd, and these six things.
 - [A slow node gives its peers more time](overload.md)
 - [Suspecting a silent leader early](quick-suspicion.md)
 - [A leader that is too slow to serve](starved-nodes.md)
+- [One slow machine](one-slow-machine.md)
 - [From three windows to one: kept terms, inherited entries and the leader's place](three-windows-to-one.md)
 - [Racks, and members that were already down](racks.md)
 - [The pause when a rack is lost, and where the leader is](a-lost-rack.md)

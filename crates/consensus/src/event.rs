@@ -102,6 +102,13 @@ pub enum Event {
         /// How long this node usually keeps a message waiting.
         delay: std::time::Duration,
     },
+    /// This leader's machine keeps losing time, and it is transferring its leadership (R14).
+    IsStarved {
+        /// A follower whose machine loses far less.
+        to: Member,
+        /// The least that this one has lately lost.
+        percent: u8,
+    },
     /// This leader's own link has been slow for long, and it is transferring its leadership (R14).
     LinkIsSlow {
         /// The follower that lacks least.

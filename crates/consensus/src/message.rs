@@ -366,6 +366,8 @@ pub enum Note {
     KeepsAfter(Offset),
     /// R14, since version 5: the leader gives up its place because its link is slow. Whoever wins the election is its successor.
     MakesWay,
+    /// R14, since version 5: the sender's machine has lately lost so many percent of the time.
+    LosesTime(u8),
 }
 
 /// Which entries a node wants read.

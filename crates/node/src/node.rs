@@ -223,6 +223,13 @@ impl Node {
         }
     }
 
+    /// For so many `percent` of a short period that has just ended, this process would not have been run if it had had work.
+    pub fn handle_lost_time(&mut self, percent: u8) {
+        if let Kind::Full(replica, _) = &mut self.0 {
+            replica.handle_lost_time(percent);
+        }
+    }
+
     /// The first call of a clean stop. The last should wait while [`Status::awaits_gates`].
     pub fn announce_stop(&mut self) {
         if let Kind::Full(replica, service) = &mut self.0 {

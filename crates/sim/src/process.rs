@@ -47,6 +47,8 @@ pub enum Input {
     /// The same for a write that has waited for the disk.
     Synced(Done),
     TransferLeadership,
+    #[cfg(test)]
+    LostTime(u8),
     AnnounceStop,
     /// It takes effect at the end of the step.
     Stop,
@@ -107,6 +109,8 @@ impl Process {
                     node.announce_stop()
                 }
                 Input::TransferLeadership => node.transfer_leadership(),
+                #[cfg(test)]
+                Input::LostTime(percent) => node.handle_lost_time(percent),
                 Input::Stop => stops = true,
             }
             // A disk that fails later in the step takes the node's commit back with it, though not its answers.

@@ -6,7 +6,7 @@ use crate::packet::Packet;
 use bytes::Bytes;
 use caulk_consensus::{
     Batch, Chain, Change, ChangeError, Condition, Configuration, Consensus, EntryId, EntryRange, EraRecord,
-    LeaderId, Loaded, Log, LossCause, Member, Step, Time,
+    LeaderId, Loaded, Log, LossCause, Member, Members, Step, Time,
 };
 use caulk_storage::{Draft, Failure, Indexes, Reader, Suspect};
 use std::sync::Arc;
@@ -350,6 +350,16 @@ impl Replica {
     pub fn handle_leaders_work(&mut self) {
         let now = self.now();
         self.consensus_mut().into_iter().for_each(|consensus| consensus.handle_leaders_work(now));
+    }
+
+    pub fn handle_lost_time(&mut self, percent: u8) {
+        let now = self.now();
+        self.consensus_mut().into_iter().for_each(|consensus| consensus.handle_lost_time(now, percent));
+    }
+
+    /// See [`Consensus::starved_voters`].
+    pub fn starved_voters(&self) -> Members {
+        self.consensus().map(Consensus::starved_voters).unwrap_or_default()
     }
 
     pub fn handle_disk_record(&mut self, record: crate::DiskRecord) {

@@ -128,6 +128,13 @@ pub fn words(contacts: &Contacts, event: Event) -> Option<(Level, String)> {
                 delay.as_millis()
             ),
         ),
+        Event::IsStarved { to, percent } => (
+            Warning,
+            format!(
+                "makes way for {}: this node is short of CPU. It waits for a processor for {percent}% of the time or more, and its followers do not",
+                contacts.name(to),
+            ),
+        ),
         Event::LinkIsSlow { to, delay } => (
             Warning,
             format!(

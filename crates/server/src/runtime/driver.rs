@@ -5,7 +5,7 @@
 use crate::admission::Account;
 use crate::admission::ConnectionLimits;
 use crate::handle::{Delivery, Handle, Input, ReplySender, Watcher};
-use crate::host::{Budget, Crowding, Jobs, Monotonic, Naps, Timer};
+use crate::host::{Budget, Crowding, Jobs, LostTime, Monotonic, Naps, Timer};
 use crate::metrics::DiskWait;
 use crate::migrating::Migration;
 use crate::net::{Names, Port};
@@ -86,6 +86,7 @@ impl NodeThread {
             standby.take_over();
             return Ok(());
         }
+        let lost_time = (!config.is_keeper).then(LostTime::start).transpose()?;
         let mut node = budget.start(START_PATIENCE, |pace| Node::open(config, machine, pace))?;
         node.set_shares(shares);
         // These stay on this thread, whichever drives the runtime.
@@ -102,6 +103,7 @@ impl NodeThread {
             timer,
             naps,
             crowding,
+            lost_time,
             handle,
             reply_senders: FnvHashMap::default(),
             watchers: BTreeMap::new(),
@@ -144,6 +146,8 @@ struct Driver {
     timer: Timer,
     naps: Arc<Naps>,
     crowding: Crowding,
+    /// A keeper never leads.
+    lost_time: Option<LostTime>,
     handle: Handle,
     reply_senders: FnvHashMap<RequestId, ReplySender>,
     watchers: BTreeMap<StreamId, Watcher>,
@@ -198,6 +202,9 @@ impl Driver {
             self.take_in(input);
         }
         self.inputs = inputs;
+        if let Some(percent) = self.lost_time.as_ref().and_then(LostTime::poll) {
+            self.node.handle_lost_time(percent);
+        }
         // Jobs are started before the step, so that a large batch is built on another thread meanwhile.
         let (mut has_sent, began) = (self.carry_out_all(), Instant::now());
         self.crowding.add_own_time(began);

@@ -117,6 +117,7 @@ impl Story {
             "backlog" => return self.backlog(args),
             "overload" => return self.overload(args, nodes),
             "busy-processors" => world.setup.timing.has_busy_processors = true,
+            "starve" => return self.starve(args, nodes),
             "time-put" => return self.time_put(args, nodes),
             "rosters" => return Ok(self.rosters(nodes)),
             "leads" => return Ok(format!("somebody leads: {}", world.leader().is_some())),

@@ -4,12 +4,15 @@ use super::args::{Args, Result};
 use super::story::Story;
 use crate::clients::{linearizable, signed};
 use crate::nodes::{NodeId, NodeSet};
+use crate::process::Input;
 use caulk_node::RequestId;
 use caulk_node::kv::{Op, Put};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 const TICK: Duration = Duration::from_micros(250);
+/// As on a busy node.
+const LOST_TIME_PERIOD: Duration = Duration::from_millis(400);
 
 impl Story {
     /// `stream`: a `count` of puts through all nodes in turn. They come one `every` so often, or from so many `clients` that
@@ -87,6 +90,23 @@ impl Story {
         }
         let service = if gap.as_secs() < 10 { "puts went on".into() } else { format!("none for {gap:?}") };
         Ok(format!("{service}, with the errors {errors:?}"))
+    }
+
+    /// `starve`: `for` so long, the machines of the `nodes` lose so many `percent` of the time, and the rest what `others` says. The nodes
+    /// are only told so, and run as quickly as ever.
+    pub fn starve(&mut self, args: &Args, nodes: NodeSet) -> Result {
+        let (percent, time) =
+            args.number("percent")?.zip(args.time("for")?).ok_or("how much, and how long?")?;
+        let nodes = nodes.union(self.world.leader().filter(|_| args.has("leader")).into_iter().collect());
+        let (others, end) = (args.number("others")?.unwrap_or(0), self.world.now + time);
+        while self.world.now < end {
+            for member in self.world.running().iter() {
+                let lost = if nodes.contains(member) { percent } else { others };
+                self.world.deliver(member, Input::LostTime(lost.try_into()?));
+            }
+            self.world.run_for(LOST_TIME_PERIOD)?;
+        }
+        Ok(String::new())
     }
 
     pub fn leaders_end(&self) -> Result<u64> {

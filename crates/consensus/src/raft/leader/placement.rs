@@ -82,7 +82,8 @@ impl Leader {
         // One that is slow would only have to make way again (R14).
         let is_fit = |ack: &Ack| ack.fitness >= own && ack.usual_delay < cx.config.slow_delay();
         let is_suited = |it| !self.is_stopping(it, cx) && !self.is_held(it) && !self.is_distant(it, cx);
-        let outsiders = cx.fellow_voters().except(cx.voters().in_larger_racks()).filter(is_suited);
+        let unwanted = cx.voters().in_larger_racks().union(cx.starvation.starved());
+        let outsiders = cx.fellow_voters().except(unwanted).filter(is_suited);
         let acks = outsiders.iter().filter_map(|peer| Some((peer, self.followers[peer].ack()?)));
         let (to, _) = acks.filter(|(_, ack)| is_fit(ack)).min_by_key(|(_, ack)| ack.usual_delay)?;
         note_try(cx);

@@ -3,7 +3,7 @@
 use super::Leader;
 use crate::context::Context;
 use crate::message::{Fitness, Note, Request};
-use crate::{Config, Event, Member, Time, Version};
+use crate::{Config, Event, Member, Members, Time, Version};
 
 /// R14: a slow leader makes way only for a follower that is this many times quicker. On a machine that is overloaded as a
 /// whole, the followers are slow too.
@@ -96,6 +96,10 @@ impl Leader {
             cx.out.tell(Event::MakesWay { to, delay: cx.lag.usual.at_best() });
             cx.made_way_in = Some(self.id);
             self.begin_transfer(to, Reason::SlowNode, cx);
+        } else if let Some((to, percent)) = self.better_fed(own, cx) {
+            cx.out.tell(Event::IsStarved { to, percent });
+            cx.made_way_in = Some(self.id);
+            self.begin_transfer(to, Reason::SlowNode, cx);
         } else if let Some((to, delay)) = self.better_linked(cx) {
             cx.out.tell(Event::LinkIsSlow { to, delay });
             cx.made_way_in = Some(self.id);
@@ -137,6 +141,7 @@ impl Leader {
                 self.followers[peer].fitness(),
                 !failing.contains(peer),
                 self.is_in_trio(peer),
+                !cx.starvation.starved().contains(peer),
                 !ill_placed.contains(peer) && !self.is_distant(peer, cx),
             )
         };
@@ -155,14 +160,37 @@ impl Leader {
         if self.trio().is_some() && cx.now < self.since + cx.config.longest_window() * 2 {
             return None;
         }
-        // A slow leader is slow to learn how far its followers are, so they need only keep up by its own measure.
-        let ready = self.alive(cx).filter(|peer| self.counts(peer, cx) && self.is_in_trio(peer));
-        // One that has only just started has had no time to be slow, and may be about to fail again.
-        let ready = ready.filter(|peer| !self.followers[peer].is_newly_started());
+        let ready = self.possible_successors(cx).except(cx.starvation.starved());
         let acks = ready.iter().filter_map(|peer| Some((peer, self.followers[peer].ack()?)));
         acks.filter(|(_, ack)| ack.fitness >= own && ack.usual_delay <= delay / QUICKER)
             .min_by_key(|(_, ack)| ack.usual_delay)
             .map(|(peer, _)| peer)
+    }
+
+    /// R14: if this node's machine keeps losing time, and a majority of the voters' do not, the best of those, and the percentage.
+    fn better_fed(&self, own: Fitness, cx: &Context) -> Option<(Member, u8)> {
+        let loss = cx.starvation.lasting_loss()?;
+        // Leading is not what starves a machine, so a successor need not stay for long.
+        let is_new = cx.now < self.since + cx.config.election_timeout * TIMEOUTS_BEFORE_ANOTHER_TRY;
+        let must_stay = is_new && self.own_speed.must_stay(cx) || cx.now < cx.does_leaders_work_until;
+        let fed = self.possible_successors(cx).filter(|peer| cx.starvation.loses_far_less(peer, loss));
+        // Otherwise commits would still wait for this node, or for another that is as slow.
+        if must_stay || !fed.has_majority_of(cx.voters().all()) || cx.needs_a_slow_peer() {
+            return None;
+        }
+        let ready = fed.filter(|peer| !self.is_stopping(peer, cx) && !self.is_distant(peer, cx));
+        let acks = ready.iter().filter_map(|peer| Some((peer, self.followers[peer].ack()?)));
+        let ill_placed = cx.voters().in_larger_racks();
+        acks.filter(|(_, ack)| ack.fitness >= own && ack.usual_delay < cx.config.slow_delay())
+            .min_by_key(|&(peer, ack)| (self.is_held(peer), ill_placed.contains(peer), ack.usual_delay))
+            .map(|(peer, _)| (peer, loss))
+    }
+
+    fn possible_successors(&self, cx: &Context) -> Members {
+        // A slow leader is slow to learn how far its followers are, so they need only keep up by its own measure.
+        let ready = self.alive(cx).filter(|peer| self.counts(peer, cx) && self.is_in_trio(peer));
+        // One that has only just started has had no time to be slow, and may be about to fail again.
+        ready.filter(|peer| !self.followers[peer].is_newly_started())
     }
 
     /// True of all if there is none.

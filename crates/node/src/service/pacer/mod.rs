@@ -152,8 +152,9 @@ impl Pacer {
     }
 
     /// Call it as answers leave. Returns the time to the next beat, if there is one, and the followers who are to be told.
-    pub fn announce(&mut self, now: Time) -> Option<(Duration, Members)> {
-        let awaited = self
+    /// Those that are `starved` would often miss it, so they are not waited for.
+    pub fn announce(&mut self, now: Time, starved: Members) -> Option<(Duration, Members)> {
+        let told: Members = self
             .senders
             .iter()
             .filter(|&(_, &beats)| beats > 0)
@@ -164,8 +165,8 @@ impl Pacer {
         let at = now.max(self.last.beat + self.period);
         // Requests that write nothing make no batches, and have no use for a beat.
         let has_beat = !self.period.is_zero() && now < self.last_chance();
-        self.beat = has_beat.then_some(Beat { at, awaited });
-        self.beat.as_ref().map(|_| (at - now, awaited))
+        self.beat = has_beat.then_some(Beat { at, awaited: told.except(starved) });
+        self.beat.as_ref().map(|_| (at - now, told))
     }
 
     /// When a batch of `queued_bytes` is due.

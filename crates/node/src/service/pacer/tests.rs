@@ -122,7 +122,7 @@ fn the_leader_waits_for_its_followers_after_the_beat_but_not_for_long() {
     pacer.period_after(CROWDED);
     let now = pacer.last.began + 2 * MS;
     followers.iter().for_each(|&follower| pacer.heard(now, follower));
-    let (left, told) = pacer.announce(now).unwrap();
+    let (left, told) = pacer.announce(now, Members::default()).unwrap();
     assert_eq!(told, Members::from_iter(followers));
     let beat = now + left;
     pacer.heard(now, followers[0]);
@@ -130,6 +130,16 @@ fn the_leader_waits_for_its_followers_after_the_beat_but_not_for_long() {
     assert!((beat + MS..beat + 3 * MS).contains(&pacer.due(5000, false)));
     pacer.heard(beat, followers[0]);
     assert_eq!(pacer.due(5000, false), beat);
+}
+
+#[test]
+fn a_starved_follower_is_told_of_the_beat_and_not_waited_for() {
+    let (mut pacer, follower) = (after_a_batch(), Member::at("a:1"));
+    pacer.period_after(CROWDED);
+    let (now, starved) = (pacer.last.began + 2 * MS, Members::from_iter([follower]));
+    pacer.heard(now, follower);
+    let (left, told) = pacer.announce(now, starved).unwrap();
+    assert_eq!((told, pacer.due(5000, false)), (starved, now + left));
 }
 
 /// It has a request, and has been told of a beat at 10 ms.

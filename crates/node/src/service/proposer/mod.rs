@@ -322,7 +322,9 @@ impl Proposer {
 
     fn keep_pace(&mut self, has_answered: bool, cx: &mut Context) {
         self.pacer.committed(cx.now, cx.replica.commit().index, cx.replica.sync_time(), cx.crowding);
-        if has_answered && let Some((left, followers)) = self.pacer.announce(cx.now) {
+        if has_answered
+            && let Some((left, followers)) = self.pacer.announce(cx.now, cx.replica.starved_voters())
+        {
             cx.forwarder.announce_beat(left, followers, cx.now);
         }
     }
