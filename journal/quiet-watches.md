@@ -32,10 +32,10 @@ Only the last was built. The others were judged by reading.
 **A watch is ended as compacted only if a client compacted its place, or it may have missed an event.** The store's *footprints* say what it may have missed. A mark has a key or a prefix, and the first and last
 revision at which that changed. When there are over 384, marks are joined under their common prefixes. The branches of each prefix share the room evenly, so busy parts of the key space do not blur quiet ones.
 
-One revision for each mark is not enough. The watched key may change while its watcher reconnects, which would hide the quiet time before. So marks whose changes have all been trimmed move to a second list, and the next change makes a new one.
+One revision for each mark is not enough. The watched key may change while its watcher reconnects, which would hide the quiet time before. So marks whose changes all lie in the older half of the history move to a second list, and the next change makes a new one.
 
 Footprints are in every checkpoint, so they need version 5, and begin with a leader's first entry at that version. Where they cannot tell, [the watch ends as before](bugs/w2900-a-quiet-prefix-among-busy-ones-ends-at-a-kill.md).
-We had meant to delete the unasked message at a stop. But 0.4 promises that a clean restart ends no quiet watch, so it stays for exactly the watches that the same test would end.
+We had meant to delete the unasked message at a stop. But 0.4 promises that a clean restart ends no quiet watch, so it stays for the watches whose place is old and that footprints cannot vouch for. To send it only where the watch could not resume at that instant [was too narrow](bugs/w2901-a-clean-stop-judged-a-watch-too-narrowly.md).
 
 Progress never has the revision of the watch's last event. R repeats that event for old Go libraries, and R + 1 would make the others miss one, so only silence suits all.
 

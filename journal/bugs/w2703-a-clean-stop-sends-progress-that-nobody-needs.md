@@ -7,7 +7,7 @@ A Go program that takes the first event of each message, as casbin's watcher doe
 
 **Cause.** The message went to every watcher whose place was in the older half of the history.
 
-**Fix.** [A quiet watch now keeps its place without a message](../quiet-watches.md). One is sent only if the watch would otherwise be told "compacted", which is a message without events too.
+**Fix.** [A quiet watch now keeps its place without a message](../quiet-watches.md). One is sent only if the watch [might otherwise](w2901-a-clean-stop-judged-a-watch-too-narrowly.md) be told "compacted", which is a message without events too.
 
 **Cost.** If a watch's place is compacted between the stop and its resumption, it ends, as in etcd.
 

@@ -3,7 +3,7 @@
 **Status: open.** The fix of [W2705](w2705-a-quiet-watch-ends-when-its-member-is-killed.md) leaves it, as its author noted.
 
 **How it shows.** A watch without `progress_notify` follows a range, or a key that does not exist, among hundreds of similar keys that change. The log moves past its place, and its member is killed.
-The watch then ends as "compacted", although it missed nothing. So does a watch whose filter hid changes. No event is missed in silence.
+The watch then ends as "compacted", although it missed nothing. So does a watch whose filter hid changes, and one of a single such key that changes before the watch has resumed. No event is missed in silence.
 
 **What helps.** Set `progress_notify`.
 

@@ -22,7 +22,7 @@ pub(crate) struct Footprints {
     since: Revision,
     /// In order of their stems. No two of one list stand for the same key.
     marks: Arc<Vec<Mark>>,
-    /// Those whose changes have all left the history. Their keys' next changes make new marks, so the quiet time between shows.
+    /// Those whose changes are all old. Their keys' next changes make new marks, so the quiet time between shows.
     aged: Arc<Vec<Mark>>,
 }
 
@@ -129,10 +129,10 @@ impl Footprints {
         }
     }
 
-    /// The changes up to `floor` have left the history.
-    pub fn age(&mut self, floor: Revision) {
+    /// The changes up to `old` have left the history, or soon will.
+    pub fn age(&mut self, old: Revision) {
         let aged = Arc::make_mut(&mut self.aged);
-        aged.extend(Arc::make_mut(&mut self.marks).extract_if(.., |mark| mark.last <= floor));
+        aged.extend(Arc::make_mut(&mut self.marks).extract_if(.., |mark| mark.last <= old));
         aged.sort_by(|one, other| (one.stem(), !one.is_prefix).cmp(&(other.stem(), !other.is_prefix)));
         aged.dedup_by(|later, kept| kept.stands_for(later.stem()).then(|| kept.take_in(later)).is_some());
         thin_if_full(aged);

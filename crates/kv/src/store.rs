@@ -264,6 +264,21 @@ impl Store {
         first_change.unwrap_or(Revision(self.revision.0 + 1))
     }
 
+    /// Whether a watch of `keys` that has missed nothing from `start` on could go on from there, even if the keys then change and
+    /// half the history is trimmed before it resumes.
+    pub(crate) fn keeps_place(&self, keys: &Keys, start: Revision) -> bool {
+        let start = start.max(Revision(self.history_began.0.max(1) + 1));
+        let is_whole = self.trim_units.floor == self.history_began;
+        let is_known_quiet =
+            || self.footprints.as_ref().is_some_and(|it| it.first_change(keys, start).is_none());
+        let is_served = start == self.first_event_from(start) || self.has_only_trimmed(start);
+        is_served && (is_whole || start > self.middle_of_history() || is_known_quiet())
+    }
+
+    fn middle_of_history(&self) -> Revision {
+        Revision(self.trim_units.floor.0.midpoint(self.revision.0))
+    }
+
     /// Whether a watch from `start` has lost its place in the log, and would have been served by a longer one.
     fn has_only_trimmed(&self, start: Revision) -> bool {
         let (seen, floor) = (Revision(start.0 - 1), self.trim_units.floor);
@@ -346,8 +361,9 @@ impl Store {
     /// Notes that the log before `to` is no longer kept, and with it the history that it held.
     pub fn apply_trim(&mut self, to: LogOffset) {
         self.trim_units.trim(to, self.revision);
+        let middle = self.middle_of_history();
         if let Some(footprints) = &mut self.footprints {
-            footprints.age(self.trim_units.floor);
+            footprints.age(middle);
         }
     }
 

@@ -269,11 +269,10 @@ impl Watchers {
     }
 
     /// Before the streams are ended: tells watchers how far they are, since clients resume after their last message.
-    /// One that did not ask for such messages gets one only if its watch would otherwise be ended as compacted.
+    /// One that did not ask for such messages gets one only if its watch might otherwise be ended as compacted.
     pub fn notify_last_progress(&mut self, store: &Store) {
         self.notify(|&mut Watcher { ref watch, place, .. }| {
-            let next = store.after_quiet_time(&watch.keys, place);
-            watch.progress_notify || next < store.first_event_from(next)
+            watch.progress_notify || !store.keeps_place(&watch.keys, place)
         });
     }
 

@@ -109,6 +109,46 @@ fn a_stop_sends_progress_that_was_not_asked_for_only_to_a_watch_that_would_be_en
     assert_eq!([messages(true, false), messages(true, true), messages(false, false)], [0, 1, 1]);
 }
 
+/// W2901. The key changes, and the log is trimmed, between the stop and the resumption.
+#[test]
+fn a_watch_outlasts_a_clean_stop_whatever_happens_while_it_resumes() {
+    for (keeps_footprints, neighbours, is_in_log) in
+        (0..8).map(|it| (it & 1 > 0, 1000 * (it & 2), it & 4 > 0))
+    {
+        let (mut cluster, mut watchers) = (Cluster::new(), Watchers::new(1000));
+        if keeps_footprints {
+            cluster.keep_footprints();
+        }
+        let write_a_unit = |cluster: &mut Cluster| {
+            (0..=neighbours).for_each(|key| _ = cluster.op(put(&format!("k{key}"), "")));
+            (0..20).for_each(|_| _ = cluster.op(put("busy", "")));
+            cluster.begin_trim_unit();
+        };
+        let trim_to = |cluster: &mut Cluster, unit: usize| {
+            let to = cluster.follower.trim_points().nth(unit).unwrap().0.start;
+            cluster.both(|store| store.apply_trim(to));
+        };
+        (0..3).for_each(|_| write_a_unit(&mut cluster));
+        exchange(&cluster, &mut watchers, create(keys("k5x", ""), 0, false));
+        let mut start = cluster.op(put("k5x", "")).unwrap().revision.0 + 1;
+        (0..4).for_each(|_| write_a_unit(&mut cluster));
+        exchange(&cluster, &mut watchers, Vec::new());
+        trim_to(&mut cluster, if is_in_log { 0 } else { 1 });
+        watchers.notify_last_progress(&cluster.follower);
+        if let Some(progress) = watchers.poll() {
+            assert!(!keeps_footprints || neighbours > 0, "the footprints can tell");
+            start = progress.response.revision.0 + 1;
+        }
+        let changed = cluster.op(put("k5x", "")).unwrap().revision.0;
+        trim_to(&mut cluster, 1);
+        assert_eq!(
+            resume(&cluster, keys("k5x", ""), start),
+            Ok(vec![changed]),
+            "{keeps_footprints} {neighbours} {is_in_log}"
+        );
+    }
+}
+
 /// W2702.
 #[test]
 fn a_client_that_compares_the_confirmation_with_its_start_is_told_the_stores_revision() {
