@@ -133,6 +133,19 @@ fn an_unproven_node_carries_its_stock_to_the_commit_unless_it_may_have_acknowled
     }
 }
 
+#[test]
+fn an_unproven_node_fills_no_hole_below_the_commit() {
+    let mut node = Node::stocked(Version::FOURTH);
+    let bound = AckBound::of(node.metadata.synced_to.end());
+    (node.metadata.acked_at_most, node.metadata.refilling) =
+        (Some(bound), AckBound { end: FAR + BLOCK, ..bound });
+    node.answer_for(FAR);
+    node.write(Write::Cut(FAR + BLOCK)).unwrap();
+    let written = Cursor::not_blank(&node.segments(), 40 * SEGMENT..41 * SEGMENT, u64::MAX);
+    assert!(written.into_iter().eq(std::iter::once(40 * SEGMENT..FAR)));
+    assert_eq!(node.bound(Effort::Quick), FAR);
+}
+
 /// L2041. The blank space before the jump's end is more than a quick start would search.
 #[test]
 fn a_lone_copy_from_before_the_jump_hides_no_write_in_a_carried_segment() {

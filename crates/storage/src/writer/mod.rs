@@ -60,7 +60,7 @@ pub struct Writer {
     written_to: Offset,
     /// A recovering node's `acked_at_most`. From here on a new segment gets the fill, even before the log's end.
     /// Otherwise, if the node lost power again before it had fetched those entries, the gap would look like entries
-    /// that it had acknowledged and lost.
+    /// that it had acknowledged and lost. Committed entries need none, since a start takes no hole among them for the log's end.
     pub unacknowledged_from: Offset,
     pub standing: Standing,
     /// How many segments have been [carried](Self::carry_stock).
@@ -456,7 +456,7 @@ impl Writer {
 
     fn spare_for(&mut self, offset: Offset) -> Spare {
         let span = self.segments.gap_for(offset, self.segment_bytes);
-        let fill_from = self.end.min(self.unacknowledged_from);
+        let fill_from = self.end.min(self.unacknowledged_from.max(self.standing.commit));
         let is_usual = fill_from <= span.start && span.end - span.start == self.segment_bytes;
         let recycled = self.recyclable.pop_front_if(|(_, from, _)| is_usual && *from < span.start);
         let (name, recycled_from, headers) = match recycled {

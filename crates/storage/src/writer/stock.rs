@@ -24,7 +24,7 @@ const BEYOND_ANY_LOG: Offset = 1 << 62;
 pub struct Standing {
     /// Then it has acknowledged nothing beyond its log's end.
     is_proven: bool,
-    commit: Offset,
+    pub(super) commit: Offset,
 }
 
 impl Standing {
