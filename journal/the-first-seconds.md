@@ -38,10 +38,33 @@ Which it hits depends on the files that exist. On a quiet machine, two runs of o
 | One flipped bit costs the index ([H2840](bugs/h2840-one-flipped-bit-cost-a-start-its-index.md)) | Each index file has a twin | Such a node is like any other. It costs 0.15 to 0.3 MB/s for each node |
 | A replay got 9 MB/s, while scrubbing had 47 and values 35. It ranks higher, but has one call in flight beside their nine | **Precedence:** a class has one place in flight, or its floor, while work that outranks it goes on | With both of its index files deleted, a node served watches after 3.7 s, from 6.2. Its replay got up to 32 MB/s, and scrubbing 17 |
 | After a jump, two members filled 34 MB on their own threads and 34 MB in jobs. Their stock lay unused in the skipped stretch | **The stock is carried:** it is renamed for the new end, and keeps its fill | No fill at all in the first 12 s. The full rate came after 9.5 s, from 13.1 |
+| Until it was proven, a member filled a whole segment on its own thread for the first old entries that it fetched | A hole below the commit gets no fill | Two members past the retained log wrote none on their own threads, from 34 MB. That had held each for 0.75 s |
 | Past the retained log, trims free nothing that the member has, so each new segment is filled | The log that it left behind waits to be recycled, as far as skipped log is yet to be fetched | In the script, 55 segments are prepared without a byte written |
 | Each returning node read 84 MB only to recycle them ([H2841](bugs/h2841-a-restart-forgot-the-maps-of-trimmed-segments.md)) | A start believes the maps of trimmed segments too | None are read |
 | A start read 72 kB of each of up to twelve segments in stock | Each further one gets a sixteenth of the last one's search, down to a block | 1.6 MB from 1.9, or 14 ms of a node's share |
-| A start frees its old spares at once, which makes a file system's syncs wait | Files are removed once the node acknowledges, or sooner if the disk is short of room | Not measured: memory has no such cost |
+| A start frees its old spares at once, which makes a file system's syncs wait | Files are removed once the node acknowledges, or sooner if the disk is short of room | Not measured by itself: memory has no such cost |
+
+## On a full machine
+
+    caulk-lab rack-outage --clusters 9 --busy 9 --log-size 1GB
+
+This had 32 cores, the real disk, and nothing else to run. Each column is one run. The last had all but the fill below the commit, and 15 s without power where the others had 60.
+"Waited" is how long the processors waited for their host, so the runs were not alike.
+
+| Seconds, for the slowest | Limit | Before | Before, with no index hit | Now |
+|---|---|---|---|---|
+| First write | 0.15 | 0.84 | 0.46 | 0.27 |
+| Full rate | 1 | 1.5 | 2.5 | 1.0 |
+| Watches | 2 | 6.9 | 2.7 | 2.65 |
+| Later falls, and their seconds | None | 11, 26 | Not kept | 1, 1 |
+| The usual p99, in ms | | 85 | 183 | 194 |
+| Waited | | 134 | 139 | 15 |
+
+**What stands in the way.** A node had opened its files after 29 to 115 ms, and was proven after 85 to 257. Its 15 to 25 syncs took 14 to 45 ms of that, and most of the rest is 2.2 MB at its share.
+Each node served watches 0.3 s after its replay had ended. The outage falls late between two sections of the index, so that was 12 to 17 MB, beside 8 MB of the newest log.
+With a usual p99 of 194 ms the real disk was full before the outage, so this run cannot show that the rate lasts.
+
+## The designs
 
 ### Precedence
 
