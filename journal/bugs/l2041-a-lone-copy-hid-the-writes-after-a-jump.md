@@ -23,6 +23,16 @@ A lone voter never jumps, and is left as it was.
 
 **Cost.** With a lone copy, entries beyond a dropped write now count as perhaps acknowledged.
 
-**What is left.** By reading, the write is still hidden if the jump skips no whole segment, and no entry or header after it is intact.
+**What the first fix left.** The write was still hidden if the jump skipped no whole segment, and no entry or header after it was intact. From version 5, the node tells a survey of any whole block of
+ruined bytes past blank space. Outside a blackout, it then counts as perhaps having acknowledged more, unless [they end before a known commit](h2262-a-forgotten-term-makes-an-old-tail-count.md). The attempt to stage that found [L2881](l2881-a-quick-start-limited-the-second-look.md).
 
-**Tests.** Script `regressions/old_metadata_hides_no_write_after_a_jump`. Planted bug `a-lone-copy-hides-a-jump`.
+| Option | Verdict |
+|---|---|
+| Name each jump in a marker file | It is exact, but adds a sync of the directory to every return from an outage |
+| Count those bytes in `acked_at_most` | A torn write looks the same. A disk that had dropped syncs would then no longer be caught, and blackouts would more often need a new era |
+| **Tell of them apart, for row 4 alone** | Chosen |
+
+A write that fills no whole block is not counted. That takes a jump to the middle of a batch, and no later batch.
+
+**Tests.** Script `regressions/old_metadata_hides_no_write_after_a_jump`, `with_a_lone_copy_a_write_past_blank_space_counts_though_no_header_is_left`, and a test of row 4.
+Planted bugs `a-lone-copy-hides-a-jump` and `bytes-past-a-hole-are-a-tear`.

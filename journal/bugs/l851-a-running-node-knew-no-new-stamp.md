@@ -13,7 +13,7 @@ So beside a proven voter with every known commit, the caught disks must be a who
 
 Stamps from before the last committed election or trim are not believed, so a disk that returns after one is not caught. Believing them if the configuration is the same
 as before blamed honest disks in usual seeds 295 and 676: a member had run on a second directory and gone back to the first. That was undone, and
-`open-bugs/l2401_a_leader_is_not_caught_after_another_was_elected` shows what is left.
+[L2401](l2401-a-replaced-leader-is-not-caught.md) was what that left.
 
 **Cost.** Four disks that drop need a person even if the fifth kept its power. Each batch's headers are walked once more.
 

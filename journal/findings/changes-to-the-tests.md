@@ -1279,7 +1279,14 @@ In the usual seed 1151, a torn power loss left such a node with no sign of an en
 At a start with a lone copy, it now looks for the end in both places, by the same test of what the disk holds. That explains only a refusal.
 A first version set `end_hidden`. A second reading showed that this could also take away a sign of a lost write, before the start or after a later power loss, so it was withdrawn.
 
-The seed is most likely a case of [H2262](../bugs/h2262-a-forgotten-term-makes-an-old-tail-count.md), which stays open: its leader kept every write. That bug's second script used to fail by the oracle's verdict, and now fails as its first does, by the report in its output.
+The seed is most likely a case of [H2262](../bugs/h2262-a-forgotten-term-makes-an-old-tail-count.md): its leader kept every write.
+
+**Second reading, with the fix of H2262: sound, and it cannot be deleted.** It needs a lone copy at the start, an intact entry past `synced_to`, and no visible end after that entry. If that tail reaches beyond every known commit,
+it may be a committed entry, and the report is right. The excuse is wider than the product only for a tail before a known commit, outside a blackout. It was not narrowed to that, because the oracle knows which entries were committed,
+but not which of those commits a survey hears of. A script guards that case instead. `end_blurred` is read in three more places. One excuses a refusal, `is_pointed_to` then demands a report, and `can_deny` is false of a node with a lone copy anyway. So it excuses no lost write.
+
+The rest of the fix of L2041 adds a refusal, and so an excuse for it, `has_bytes_past_a_hole`. It is tried last, and only for a voter that has lost its term and whose disk shows a whole block of other bytes past blank space.
+With the voters that were already unsure, those must be a majority. It sets nothing that another check reads.
 
 ## A backup of the last revision before a gap
 

@@ -195,6 +195,8 @@ pub struct Found {
     pub ruined_next: Option<EntryRange>,
     /// How far the log goes on past `synced_to` before the first sign of an unfinished write.
     pub tail: AckBound,
+    /// If the metadata may lack the node's term and a jump, and the log ends in ruined bytes.
+    pub unnamed_tail: Option<crate::UnnamedTail>,
     /// An entry before `synced_to` that blank space follows. The disk has dropped the next, so nothing past this had aged.
     pub dropped_after: Option<EntryId>,
     /// The highest intact entry of which the dates in the log show that its leader had synced all before it.

@@ -1,6 +1,6 @@
 //! R5: what a node tells a survey of its own disk, and of how it met an outage.
 
-use crate::{Resumptions, TermIndex};
+use crate::{Offset, Resumptions, TermIndex};
 use serde::{Deserialize, Serialize};
 
 /// The default says nothing either way.
@@ -16,7 +16,7 @@ pub struct Testimony {
     pub left_first: bool,
 }
 
-/// Since version 5: what it adds to that, for row 4c.
+/// Since version 5: what it adds to that.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stance {
     /// See [`crate::rules::Rules::waives_proof`].
@@ -27,6 +27,17 @@ pub struct Stance {
     pub resumptions: Resumptions,
     /// No power loss can take those.
     pub have_aged: bool,
+    /// For row 4.
+    pub unnamed_tail: Option<UnnamedTail>,
+}
+
+/// Ruined bytes at the end of a log, on a disk that has lost the node's term too. They may be entries of any term, but lie at a known place.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnnamedTail {
+    /// Nothing that the node has acknowledged, in whatever term, ends after this.
+    pub end: Offset,
+    /// Some lie past blank space, where `acked_at_most` does not count them. That space may be the hole of a jump (R9).
+    pub is_past_a_hole: bool,
 }
 
 /// What a machine has on record of a node's disk.

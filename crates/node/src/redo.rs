@@ -36,12 +36,15 @@ pub struct RedoPage {
     pub revision: Option<Revision>,
     /// If false, `last` is the end of what was committed.
     pub more: bool,
+    /// The version that its first entry states, or else the lowest. No other entry of a page states one. It is sent beside the rest.
+    #[serde(skip)]
+    pub stated: Option<Version>,
 }
 
 impl Redo {
     pub(crate) fn of(entry: &Entry) -> Redo {
         match &entry.content {
-            Content::Seal | Content::Configuration => Redo::Nothing,
+            Content::Seal | Content::Configuration(_) => Redo::Nothing,
             Content::Data(payload) => Redo::Effects(payload.clone()),
             Content::Opening(version) => {
                 let (before, term) = (entry.parent.leader_id.term, entry.id.leader_id.term);

@@ -44,8 +44,8 @@ pub enum Content {
     Seal,
     /// The log up to and including the entry that this names may be deleted.
     Trim(EntryId),
-    /// Holds only a configuration.
-    Configuration,
+    /// Holds only a configuration, which states this version.
+    Configuration(Version),
     /// Opaque to storage, and as it was before any packing.
     Data(Bytes),
 }
@@ -230,16 +230,15 @@ pub fn entries(batch: &Batch) -> impl Iterator<Item = Entry> + use<> {
     std::iter::from_fn(move || {
         let header = Header::parse(parent.end, &rest)?;
         let payload = || rest.slice(HEADER_BYTES..header.padding_from());
+        let version = || header.configuration(&rest).map_or(Version::FIRST, |it| it.configuration.version());
         let content = match header.kind {
             Kind::Data => Content::Data(payload()),
             // No data is empty, so whoever decodes that reports the entry as malformed.
             Kind::Packed => {
                 Content::Data(unpack(header.start + HEADER_BYTES as u64, &payload()).unwrap_or_default())
             }
-            Kind::Opening => Content::Opening(
-                header.configuration(&rest).map_or(Version::FIRST, |it| it.configuration.version()),
-            ),
-            Kind::Configuration => Content::Configuration,
+            Kind::Opening => Content::Opening(version()),
+            Kind::Configuration => Content::Configuration(version()),
             Kind::Seal | Kind::Trim => header.trim(&rest).map_or(Content::Seal, Content::Trim),
         };
         bytes::Buf::advance(&mut rest, header.stride());

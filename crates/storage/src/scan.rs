@@ -11,7 +11,7 @@ use crate::tail::{self, Tail};
 use crate::writes::Writes;
 use caulk_consensus::{
     AckBound, DatedEntry, EntryId, EntryRange, Holdings, LoggedConfiguration, Metadata, Offset, Term,
-    Unchained,
+    Unchained, UnnamedTail,
 };
 use std::ops::Range;
 
@@ -126,6 +126,8 @@ pub struct Scan {
     pub findings: Findings,
     /// What lies after `synced_to`.
     pub tail: Tail,
+    /// See [`caulk_consensus::Found::unnamed_tail`].
+    pub unnamed_tail: Option<UnnamedTail>,
     /// See [`caulk_consensus::Found::dropped_after`].
     pub dropped_after: Option<EntryId>,
     /// The highest corrupt entry that the search met. There may be blank space before it, in which case `tail` does not
@@ -185,6 +187,7 @@ pub fn scan(
     }
     scan.unlisted.iter().for_each(|&range| scan.holdings.insert(range));
     scan.tail = scan.read_tail(segments, metadata, term);
+    scan.unnamed_tail = scan.may_have_jumped(metadata, term).then(|| scan.measure_tail(segments)).flatten();
     scan.dropped_after = metadata.and_then(|metadata| scan.find_drop(segments, metadata));
     scan
 }
@@ -212,6 +215,7 @@ impl Scan {
             unchained: Unchained::default(),
             findings: Findings::default(),
             tail: Tail::default(),
+            unnamed_tail: None,
             dropped_after: None,
             corrupt: AckBound::default(),
             written_to,
@@ -242,9 +246,33 @@ impl Scan {
         stated.max_by_key(|logged| logged.at.term_index()).is_some_and(|it| it.configuration.is_lone())
     }
 
+    /// Metadata that may not have the term may not have a jump either, whose hole would pass for the end of the log.
+    fn may_have_jumped(&self, metadata: Option<&Metadata>, term: Option<Term>) -> bool {
+        term.is_none() && !self.shows_a_lone_voter(metadata)
+    }
+
+    /// For such metadata. A jump need not skip a whole segment, and no header need be left after it. But a finished write covers whole blocks.
+    fn measure_tail(&self, segments: &Segments) -> Option<UnnamedTail> {
+        let (unknown, block) = (AckBound::OPEN_ENDED.term, segments.block_bytes());
+        let intact = self.holdings.ranges().chain(self.unchained.ranges());
+        let from = intact.map(|range| range.last.end).max().unwrap_or(0).next_multiple_of(block);
+        let runs = Cursor::not_blank(segments, from..self.written_to.max(from), u64::MAX);
+        let cursor = &mut Cursor::new(segments);
+        let is_past_a_hole = runs.into_iter().filter(|run| run.start > from).any(|run| {
+            let first = run.step_by(block as usize).find(|&at| !cursor.shows_blank(at..at + block));
+            first.is_some_and(|at| {
+                tail::read(cursor, at, unknown, AckBound::default()).acked_at_most.term == unknown
+            })
+        });
+        // A segment that is missing may have held anything.
+        let missing_to = gaps(segments.all(), 0..segments.end()).last().map_or(0, |gap| gap.end);
+        let end = self.tail.acked_at_most.end.max(self.written_to).max(missing_to);
+        (is_past_a_hole || self.tail.acked_at_most.term == unknown)
+            .then_some(UnnamedTail { end, is_past_a_hole })
+    }
+
     fn read_tail(&self, segments: &Segments, metadata: Option<&Metadata>, term: Option<Term>) -> Tail {
-        // Metadata that may not have the term may not have a jump either, whose hole would pass for the end of the log.
-        let may_have_jumped = term.is_none() && !self.shows_a_lone_voter(metadata);
+        let may_have_jumped = self.may_have_jumped(metadata, term);
         let mut lasts =
             Vec::from_iter(self.holdings.ranges().chain(self.unchained.ranges()).map(|range| range.last));
         lasts.sort_by_key(|last| last.end);

@@ -31,6 +31,8 @@ struct Follower {
     writer: Option<(Writer, Place)>,
     /// That file is to get no more.
     is_finished: bool,
+    /// That of the last file, if it can be read.
+    version: Option<Version>,
 }
 
 /// It returns only with an error.
@@ -61,6 +63,7 @@ async fn follow_until_displaced(folder: Folder, manner: Manner, dial: DialArgs) 
         source,
         full: FullBackups::new(folder, manner.clone()),
         writer: None,
+        version: None,
         is_finished: false,
     };
     let (mut cluster, mut place) = follower.resume().await?;
@@ -95,6 +98,7 @@ impl Follower {
         match archive.last_file() {
             Ok(Some(file)) => {
                 let (end, _) = file.end();
+                self.version = file.version().ok();
                 _ = writeln!(self.manner.out(), "{label}Going on from {end}.");
                 Ok((file.head.cluster, end))
             }
@@ -136,7 +140,7 @@ impl Follower {
     fn begin_file(&mut self, version: Version, cluster: u64, after: Place, gap: Option<Gap>) -> Result<()> {
         let own = self.writer.take().map(|(writer, _)| writer.number);
         self.writer = Some((Archive::open(&self.dir)?.begin_file(own, version, cluster, after, gap)?, after));
-        self.is_finished = false;
+        (self.is_finished, self.version) = (false, Some(version));
         Ok(())
     }
 
@@ -147,7 +151,10 @@ impl Follower {
         page: RedoPage,
         asked_at: SystemTime,
     ) -> Result<Place> {
-        let RedoPage { version, entries, last: entry, revision, more } = page;
+        let RedoPage { version, entries, last: entry, revision, more, stated } = page;
+        // The cluster may have been finalized since these entries were written.
+        let own = self.version.zip(stated).filter(|_| !entries.is_empty());
+        let version = own.map_or(version, |(before, stated)| before.max(stated).min(version));
         let read_at = SystemTime::now();
         if read_at < after.read_at {
             after = after.set_back_to(read_at);

@@ -168,7 +168,9 @@ fn describe(error: &anyhow::Error, status: Option<&Status>) -> String {
 fn fetched(answer: ChangesResponse, asked_at: SystemTime) -> Result<Fetched> {
     let page = match answer.verdict() {
         Verdict::InHistory => {
-            Ok(archive::decode_page(&answer.page).context("cannot read the cluster's changes")?)
+            let page = archive::decode_page(&answer.page).context("cannot read the cluster's changes")?;
+            let stated = answer.stated_version.and_then(|it| it.try_into().ok()).map(caulk_node::Version);
+            Ok(RedoPage { stated, ..page })
         }
         Verdict::Trimmed => Err(Gap::Trimmed),
         Verdict::Contradicted => Err(Gap::Contradicted),

@@ -4,7 +4,7 @@
 //! committed (R5). For that, each node gives two bounds on its old log: an entry that it surely wrote, and a point past
 //! which it surely acknowledged nothing. Refilling the log would hide both, so they are saved before it begins.
 
-use crate::{AckBound, Chain, EntryId, TermIndex};
+use crate::{AckBound, Chain, EntryId, TermIndex, UnnamedTail};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Bounds {
@@ -17,6 +17,8 @@ pub struct Bounds {
     /// As much of `acked_at_most` as the log itself will not show at the next boot. The rest may have come from a read error
     /// that passes, and must not be saved.
     pub bound_to_save: AckBound,
+    /// Each boot finds this anew, until there is a target.
+    pub unnamed_tail: Option<UnnamedTail>,
     /// See [`crate::Metadata::refilling`].
     pub refilling: AckBound,
     /// See [`crate::Metadata::term_may_be_old`].
@@ -37,6 +39,7 @@ impl Bounds {
             acked_at_most: bound,
             aged_at_most: bound,
             bound_to_save: bound,
+            unnamed_tail: None,
             refilling: AckBound::default(),
             term_may_be_old: false,
             synced_to_may_be_old: false,
@@ -52,7 +55,7 @@ impl Bounds {
 
     /// The same, with a new bound, all of which is saved.
     pub fn with_bound(self, bound: AckBound) -> Bounds {
-        Bounds { acked_at_most: bound, bound_to_save: bound, ..self }
+        Bounds { acked_at_most: bound, bound_to_save: bound, unnamed_tail: None, ..self }
     }
 
     /// The node is about to replace its `old` chain by `target`. What it wrote or acknowledged outside the target was

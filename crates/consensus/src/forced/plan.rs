@@ -200,8 +200,9 @@ pub fn plan_recovery(
     let known = held.iter().map(|range| AckBound::of(range.last)).fold(AckBound::of(end), AckBound::max);
     let earlier = Vec::from_iter(all().filter_map(|report| report.forced_recovery.as_ref()));
     let last_entries = Vec::from_iter(all().flat_map(MemberReport::last_entries).chain([end.term_index()]));
-    let is_unbounded =
-        |report: &Option<MemberReport>| report.as_ref().is_none_or(|it| it.answer.acked_at_most > known);
+    let is_unbounded = |report: &Option<MemberReport>| {
+        report.as_ref().is_none_or(|it| it.answer.acked_at_most > known || it.doubts.has_tail_past_a_hole)
+    };
     let copies = || remains.checkpoints().filter(|copy| copy.at == base);
     let has_aged = base == EntryId::GENESIS || copies().any(|copy| copy.stage == Stage::Aged);
     // One that must be pieced together never counts as aged, but its chunks are older than the fences.

@@ -42,6 +42,8 @@ pub(crate) struct Doubts {
     pub demands_proof: bool,
     /// Why it has halted, or else what its own survey reports.
     pub loss: Option<crate::Loss>,
+    /// See [`crate::UnnamedTail::is_past_a_hole`].
+    pub has_tail_past_a_hole: bool,
 }
 
 /// What release 0.3 neither says nor reads.

@@ -146,7 +146,16 @@ struct Acknowledged {
 fn acknowledged(best: &Chain, answers: &Answers) -> PerMember<Acknowledged> {
     let (configurations, mut acked) = (configurations(answers), PerMember::<Acknowledged>::default());
     let voter_at = |place, entry: EntryId| {
-        let logged = configurations.before(entry, best).filter(|_| best.contains(entry))?;
+        // A new leader or a trim states the configuration again. If the voter's own disk has the same from before the stamp, no place has
+        // changed between, since a removal is remembered and a change of voters cannot be undone without one.
+        let restated = || {
+            let committed = configurations.committed()?;
+            let voter = committed.configuration.voters().iter().nth(place)?;
+            let own = answers[voter].as_ref()?.configurations.before(entry, best)?;
+            (own.configuration.without_leaps() == committed.configuration.without_leaps())
+                .then_some(committed)
+        };
+        let logged = configurations.before(entry, best).or_else(restated).filter(|_| best.contains(entry))?;
         let voter = logged.configuration.voters().iter().nth(place)?;
         logged.configuration.names(voter, answers[voter].as_ref()?.directory).then_some(voter)
     };

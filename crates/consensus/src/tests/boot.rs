@@ -27,6 +27,7 @@ fn disk_of(size: usize) -> Found {
         is_refounded: false,
         term_may_be_old: false,
         may_hide_a_copy: false,
+        unnamed_tail: None,
         may_hide_a_binding_mark: false,
         has_unread_metadata: false,
         lacks_last_save: false,

@@ -245,6 +245,21 @@ fn row_4_three_who_may_have_acked_may_have_been_a_quorum() {
     );
 }
 
+/// L2041 and H2262. Two of five are proven, so this is no blackout.
+#[test]
+fn row_4_a_tail_of_an_unknown_term_counts_just_if_it_ends_after_every_known_commit() {
+    let is_lost = |acked_at_most, last, is_past_a_hole| {
+        let unnamed_tail = Some(crate::UnnamedTail { end: e(last).end, is_past_a_hole });
+        let stance = crate::testimony::Stance { unnamed_tail, ..Default::default() };
+        let own = Answer { acked_at_most, stance, term_may_be_old: true, ..whole(1) };
+        let proven = || Answer { searched_to: Answer::PROVEN, commit: e(2), ..whole(3) };
+        matches!(verdict([own, wiped(), wiped(), proven(), proven()]), Verdict::Lost(_))
+    };
+    let unknown = |last| AckBound { end: e(last).end, ..AckBound::OPEN_ENDED };
+    assert_eq!([2, 3].map(|last| is_lost(unknown(last), last, false)), [false, true]);
+    assert_eq!([2, 3].map(|last| is_lost(AckBound::of(e(1)), last, true)), [false, true]);
+}
+
 #[test]
 fn row_4_trimmed_entries_are_lost_with_a_chunk_that_nobody_has() {
     assert_eq!(

@@ -136,7 +136,7 @@ impl State {
                     *version,
                 ));
             }
-            Content::Seal | Content::Configuration => {}
+            Content::Seal | Content::Configuration(_) => {}
             Content::Trim(to) => {
                 self.store.apply_trim(to.end);
                 tasks.trim = Some(*to);

@@ -104,6 +104,11 @@ impl Run {
 }
 
 impl ChangesFile {
+    /// The one that the cluster had when its entries were written, or a later one.
+    pub fn version(&self) -> Result<caulk_node::Version> {
+        Ok(file::Reader::open(&self.path)?.2.version)
+    }
+
     pub(super) fn new(path: PathBuf, head: Head, number: u64) -> ChangesFile {
         ChangesFile { path, head, number, joints: Arc::default(), scan: OnceLock::new() }
     }

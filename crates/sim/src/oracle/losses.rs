@@ -505,20 +505,29 @@ impl Oracle {
             of == voters
                 && voters.filter(|voter| unnamed.union(unsure).contains(voter)).len() >= voters.majority()
         };
-        self.unnamed_voters().iter().any(may_hide_an_epoch).then_some(Excuse::TermsUnknown)
+        if self.unnamed_voters().iter().any(may_hide_an_epoch) {
+            return Some(Excuse::TermsUnknown);
+        }
+        let jumpers =
+            voters.filter(|voter| self.is_without_its_term(voter) && self.has_bytes_past_a_hole(voter));
+        let unnamed = self.unnamed_voters().into_iter().filter(|it| it.0 == voters).map(|it| it.1);
+        let unsure = unnamed.fold(unsure.union(jumpers), NodeSet::union).filter(|it| voters.contains(it));
+        (!jumpers.is_empty() && unsure.len() >= voters.majority()).then_some(Excuse::TailsUnknown)
     }
 
-    /// R12: while a voter is on another directory, those that have started from one copy of their metadata or none.
+    /// Whether it has started from one copy of its metadata or none.
+    fn is_without_its_term(&self, member: NodeId) -> bool {
+        let known: &NodeHistory = &self.nodes[member];
+        // What it has saved is no excuse alone: that must once have been true.
+        let is_back_there = || raw_disk::metadata(self.host(member)).term_may_be_old;
+        known.fell_back
+            || known.lost_metadata
+            || (known.ever_fell_back || known.ever_lost_metadata) && is_back_there()
+    }
+
+    /// R12: those, while a voter is on another directory.
     fn without_terms(&self) -> NodeSet {
         let is_one_unmounted = self.surely_named() != self.setup.everyone();
-        let is_without = |member| {
-            let known: &NodeHistory = &self.nodes[member];
-            // What it has saved is no excuse alone: that must once have been true.
-            let is_back_there = || raw_disk::metadata(self.host(member)).term_may_be_old;
-            known.fell_back
-                || known.lost_metadata
-                || (known.ever_fell_back || known.ever_lost_metadata) && is_back_there()
-        };
-        self.setup.everyone().filter(|member| is_one_unmounted && is_without(member))
+        self.setup.everyone().filter(|member| is_one_unmounted && self.is_without_its_term(member))
     }
 }

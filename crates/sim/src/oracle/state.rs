@@ -26,7 +26,7 @@ impl Oracle {
                 Content::Data(payload) => Effects::decode(payload)
                     .and_then(|it| store.apply(&it, drop))
                     .expect("the clients have checked it"),
-                Content::Seal | Content::Configuration => {}
+                Content::Seal | Content::Configuration(_) => {}
             }
         }
         Some(store)

@@ -56,6 +56,7 @@ fn read(version: u8) -> Metadata {
     let log = reader.batch(EntryId::GENESIS, u64::MAX, u64::MAX).unwrap();
     let words = entries(&log).map(|entry| match entry.content {
         Content::Data(payload) => payload.len().to_string(),
+        Content::Configuration(stated) if stated.0 == version => "Configuration".into(),
         other => format!("{other:?}"),
     });
     assert_eq!(

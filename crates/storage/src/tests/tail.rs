@@ -176,3 +176,25 @@ fn a_flip_beyond_a_lost_segment_does_not_shorten_the_log() {
     files.iter().filter(|(name, _)| name.starts_with("meta")).for_each(|it| node.disk.remove(&it.0).unwrap());
     assert!(reopen(&node.disk).found.tail.end >= 2 * SEGMENT);
 }
+
+/// L2041. To a lone copy of the metadata, the blank space could be the hole of a jump.
+#[test]
+fn with_a_lone_copy_a_write_past_blank_space_counts_though_no_header_is_left() {
+    let unnamed_tail = |is_ruined: bool, lost_copies| {
+        let mut node = Node::new();
+        node.append(&[10]);
+        node.save();
+        let [skipped, last] = [(); 2].map(|()| node.append(&[300]).range.span());
+        node.unwrite(skipped);
+        match is_ruined {
+            true => node.harm(last.clone(), |bytes| bytes.fill(0)),
+            false => node.unwrite(last.clone()),
+        }
+        (0..lost_copies).for_each(|copy| node.disk.remove(&metadata::name(copy)).unwrap());
+        reopen(&node.disk).found.unnamed_tail.map(|tail| (tail.is_past_a_hole, tail.end == last.end))
+    };
+    assert_eq!(
+        [unnamed_tail(true, 3), unnamed_tail(false, 3), unnamed_tail(true, 0)],
+        [Some((true, true)), None, None]
+    );
+}

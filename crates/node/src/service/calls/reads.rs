@@ -389,8 +389,14 @@ impl Calls {
             }
             Request::ReadRedo { .. } => {
                 let (version, revision) = (cx.replica.version(), Some(state.store.revision()));
-                let end =
-                    RedoPage { version, entries: Vec::new(), last: state.at.into(), revision, more: false };
+                let end = RedoPage {
+                    version,
+                    entries: Vec::new(),
+                    last: state.at.into(),
+                    revision,
+                    more: false,
+                    stated: None,
+                };
                 self.finish(number, Ok(WireReply::RedoPage(Box::new(end))), cx);
             }
             Request::ReadLog { from, after: None, .. }

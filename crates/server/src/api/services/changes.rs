@@ -31,8 +31,14 @@ pub async fn changes(backend: Arc<Backend>, request: pb::ChangesRequest) -> Answ
         Err(error) => return Err(errors::status(error)),
     };
     let cluster_id = backend.handle.header_info().cluster_id;
+    let stated_version = page.as_ref().and_then(|(_, page)| Some(page.stated?.0.into()));
     Ok(Response {
-        head: pb::ChangesResponse { cluster_id, verdict: verdict.into(), ..Default::default() },
+        head: pb::ChangesResponse {
+            cluster_id,
+            stated_version,
+            verdict: verdict.into(),
+            ..Default::default()
+        },
         page,
     })
 }

@@ -164,7 +164,8 @@ fn a_large_answer_is_decoded_in_small_parts_and_comes_out_the_same() {
     let txn =
         pb::TxnResponse { header: None, succeeded: false, responses: [2000, 0, 2000].map(range).into() };
     let page = Vec::from_iter((0..=HUGE_BYTES).map(|at| at as u8)).into();
-    let changes = crate::proto::caulk::ChangesResponse { cluster_id: 1, verdict: 1, page };
+    let changes =
+        crate::proto::caulk::ChangesResponse { cluster_id: 1, verdict: 1, page, stated_version: None };
     for (name, message) in [
         ("ChangesResponse", changes.encode_to_vec()),
         ("WatchResponse", watched.encode_to_vec()),
