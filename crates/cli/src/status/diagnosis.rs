@@ -497,6 +497,7 @@ impl Heard<'_> {
                 }
                 State::Recovering => "is recovering",
                 State::Repairing if has_failing_disk(node) => "has a disk that fails",
+                State::Repairing if node.damage.is_empty() && node.lacking_bytes > 0 => "is catching up",
                 State::Repairing => "is repairing its damage",
                 State::Blank => "is blank",
                 State::Lost => "reports a loss",

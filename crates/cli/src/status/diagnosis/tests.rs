@@ -36,9 +36,14 @@ fn report(answering: usize, change: impl FnOnce(&mut [Status])) -> Report {
 #[test]
 fn a_repair_needs_no_one() {
     assert_eq!(report(5, |_| {}).condition, Condition::Healthy);
-    let report = report(5, |nodes| (nodes[2].state, nodes[2].lacking_bytes) = (State::Repairing, 48_000_000));
-    assert_eq!((report.condition, report.takes_writes, report.action), (Condition::Degraded, true, None));
-    assert!(report.summary.ends_with("n3 is repairing its damage, with 48.0 MB left to fetch."));
+    let hole = Damage::Entries { first: 1, last: 9, bytes: 48_000_000 };
+    for (damage, doing) in [(vec![hole], "repairing its damage"), (vec![], "catching up")] {
+        let report = report(5, |nodes| {
+            (nodes[2].state, nodes[2].lacking_bytes, nodes[2].damage) = (State::Repairing, 48_000_000, damage)
+        });
+        assert_eq!((report.condition, report.takes_writes, report.action), (Condition::Degraded, true, None));
+        assert!(report.summary.ends_with(&format!("n3 is {doing}, with 48.0 MB left to fetch.")));
+    }
 }
 
 #[test]
