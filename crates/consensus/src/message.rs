@@ -341,7 +341,7 @@ pub enum Note {
     /// R9: to the leader. Trimming has overtaken the sender, and will again if the log grows by more than this many bytes
     /// in an election timeout.
     SlowDown(u64),
-    /// R9: the sender has no leader or is on a new directory, and must fetch this many bytes of what it skipped before it votes, unless it is offered a
+    /// R9: the sender must fetch this many bytes of what it skipped, and of an unfinished checkpoint, before it votes, unless it is offered a
     /// newer checkpoint.
     FarBehind(u64),
     /// R5: from the leader.

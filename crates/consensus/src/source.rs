@@ -32,11 +32,11 @@ struct Client {
     behind: Option<Behind>,
 }
 
-/// A peer's word that it must fetch so many `bytes` of log before it votes.
+/// A peer's word that it must fetch so many `bytes` before it votes.
 #[derive(Clone, Copy)]
 struct Behind {
     bytes: u64,
-    /// None of that is beyond this place. It takes what the log has grown by since as new entries.
+    /// None of that log is beyond this place. It takes what the log has grown by since as new entries.
     end: Offset,
     holds_until: Time,
 }
@@ -74,19 +74,21 @@ impl Source {
         }
     }
 
-    /// `from` must fetch so many `bytes` of log before it votes. It is offered what there is, and will ask again.
+    /// `from` must fetch so many `bytes` before it votes. It is offered what there is, and will ask again.
     pub fn on_far_behind(&mut self, from: Member, bytes: u64, cx: &mut Context) {
         let behind = &mut self.clients[from].behind;
-        let same_gap = behind.filter(|it| cx.now < it.holds_until && bytes <= it.bytes);
-        let end = same_gap.map_or(cx.log.end().end, |it| it.end);
+        let end =
+            behind.filter(|it| cx.now < it.holds_until && it.bytes > 0).map_or(cx.log.end().end, |it| it.end);
         *behind =
             Some(Behind { bytes, end, holds_until: cx.now + cx.config.election_timeout * BEHIND_TIMEOUTS });
         self.refuse(from, FetchRequest::AnyCheckpoint, cx);
     }
 
-    /// The most that some peer may have to fetch of `span` before it votes.
-    pub fn spared_in(&self, span: Range<Offset>, now: Time) -> u64 {
-        let said = self.clients.values().filter_map(|client| client.behind).filter(|it| now < it.holds_until);
+    /// The most that some peer may have to fetch of `span` before it votes. One that lacks less in all than the `checkpoint_bytes` would
+    /// not take a checkpoint in its place.
+    pub fn spared_in(&self, span: Range<Offset>, checkpoint_bytes: u64, now: Time) -> u64 {
+        let said = self.clients.values().filter_map(|client| client.behind);
+        let said = said.filter(|it| now < it.holds_until && it.bytes > checkpoint_bytes);
         said.map(|it| it.bytes.min(it.end.min(span.end).saturating_sub(span.start))).max().unwrap_or(0)
     }
 

@@ -28,9 +28,9 @@ pub enum Priority {
         /// How much of the committed log it has yet to apply.
         behind_bytes: u64,
     },
-    /// Preparing a segment well before the log needs it, or a backfill.
+    /// Preparing a segment well before the log needs it, a backfill, or reading the values of a cold state.
     Room,
-    /// Writing a checkpoint, or reading the values that one needs.
+    /// Writing a checkpoint.
     Checkpoint,
     /// Verifying what nobody has asked for.
     Scrub,

@@ -149,7 +149,7 @@ impl Consensus {
     /// many `bytes`, than with this node's newest, or with the one that it is `writing`.
     pub fn is_checkpoint_awaited(&self, at: EntryId, bytes: u64, writing: Option<EntryId>) -> bool {
         let newest = self.cx.log.rebuild_from().unwrap_or(at).end.max(writing.unwrap_or_default().end);
-        let spared = self.source.spared_in(newest..at.end, self.cx.now);
+        let spared = self.source.spared_in(newest..at.end, bytes, self.cx.now);
         self.follower.leader().is_none()
             && self.is_serving()
             && self.cx.fitness.has_room

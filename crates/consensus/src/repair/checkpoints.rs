@@ -5,7 +5,8 @@ use super::optional::is_replaying;
 use crate::context::Context;
 use crate::message::{Note, Offer, Pin};
 use crate::{
-    Checkpoint, ChunkReply, ChunkSet, EntryId, Event, FetchRequest, Log, Member, Stage, Task, Time, Write,
+    Checkpoint, ChunkReply, ChunkSet, Config, EntryId, Event, FetchRequest, Log, Member, Stage, Task, Time,
+    Write,
 };
 use std::ops::Range;
 
@@ -168,10 +169,20 @@ impl Repair {
             && bytes > cx.config.far_bytes
         {
             self.far_behind_at = cx.now + cx.config.election_timeout;
+            let in_all = bytes.saturating_add(self.unfetched_of_base(&cx.log, &cx.config));
             match leader {
-                Some(leader) => cx.note(leader, Note::FarBehind(bytes)),
+                Some(leader) => cx.note(leader, Note::FarBehind(in_all)),
                 None => cx.note_to_all(Note::FarBehind(bytes)),
             }
+        }
+    }
+
+    /// About how much of the likeliest base is yet to come. Without its manifest, that could be any amount.
+    fn unfetched_of_base(&self, log: &Log, config: &Config) -> u64 {
+        match self.likeliest_base(log).and_then(|base| log.stage(base)) {
+            Some(Stage::Lacking(chunks)) if chunks.lacks_manifest() => u64::MAX,
+            Some(Stage::Lacking(chunks)) => chunks.count() * config.chunk_bytes(),
+            _ => 0,
         }
     }
 
@@ -187,11 +198,7 @@ impl Repair {
         let is_cut_off = offer.history.chain.start().end > log.end().end;
         let is_new =
             |&at: &EntryId| log.stage(at).is_none() && at.end >= log.unbroken_from() && may_take(&at);
-        let unfetched = match self.likeliest_base(log).and_then(|base| log.stage(base)) {
-            Some(Stage::Lacking(chunks)) if chunks.lacks_manifest() => offer.checkpoint_bytes,
-            Some(Stage::Lacking(chunks)) => offer.checkpoint_bytes.min(chunks.count() * config.chunk_bytes()),
-            _ => 0,
-        };
+        let unfetched = self.unfetched_of_base(log, config).min(offer.checkpoint_bytes);
         let is_shorter = |at| {
             let spared = self.spared_by(at, log);
             spared > 0 && spared.saturating_add(unfetched) > offer.checkpoint_bytes.max(config.far_bytes)

@@ -48,6 +48,8 @@ pub struct Repair {
     witnesses: Members,
     /// When something last arrived, or repair began.
     progress_at: Time,
+    /// When it last came to have something to fetch.
+    began_at: Time,
     /// When something last did arrive.
     fetched_at: Option<Time>,
     /// There was something to fetch at the last look.
@@ -94,6 +96,7 @@ impl Repair {
             transfers: Vec::new(),
             witnesses: Members::default(),
             progress_at: now,
+            began_at: now,
             fetched_at: None,
             is_active: false,
             was_damaged: false,
@@ -189,6 +192,7 @@ impl Repair {
         }
         if !std::mem::replace(&mut self.is_active, true) {
             self.restart(cx.now);
+            self.began_at = cx.now;
             self.hopeless.clear();
             self.renewal = Renewal::default();
         }

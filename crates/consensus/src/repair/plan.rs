@@ -16,6 +16,8 @@ const MAX_GAP_BYTES: u64 = 32 << 10;
 /// The same, once holes are found faster than they are filled. The syncs are then what a repair waits for.
 const MAX_GAP_AMONG_MANY_BYTES: u64 = 512 << 10;
 const MANY_HOLES: usize = 6;
+/// For so many election timeouts, a node that is far behind waits for the checkpoint that its leader writes for it.
+const TIMEOUTS_FOR_A_CHECKPOINT: u32 = 2;
 /// How many requests of each kind are considered at a time.
 const LOOKAHEAD: usize = 16;
 // Otherwise a peer's first refusal is forgotten before its last, and the requests after those are never made.
@@ -24,7 +26,7 @@ const _: () = assert!((MAX_UNFINISHED + 4) * LOOKAHEAD + MAX_VOTERS < MAX_REFUSA
 impl Repair {
     /// What to fetch next: first the state, then the log, unless trimming may gain on it. Last comes what was skipped
     /// before the newest base, since no vote waits for that.
-    pub(super) fn requests(&self, Context { config, log, now, .. }: &Context) -> Vec<FetchRequest> {
+    pub(super) fn requests(&self, Context { config, evidence, log, now, .. }: &Context) -> Vec<FetchRequest> {
         // An offer may let it make room.
         if self.no_room_until.is_some_and(|until| *now < until) {
             return vec![FetchRequest::AnyCheckpoint];
@@ -39,6 +41,16 @@ impl Repair {
                 units * config.io_unit_bytes,
                 Some(MAX_GAP_BYTES.min(config.io_unit_bytes)).filter(|_| self.fetcher.may_span_gaps()),
             );
+        }
+        // Log that comes now would still be on its way to the disk, in slices, when that checkpoint is offered.
+        let expects_newer = *now < self.began_at + config.election_timeout * TIMEOUTS_FOR_A_CHECKPOINT
+            && self.awaited.is_none()
+            && evidence.is_proven()
+            && self.is_transfer(self.likeliest_base(log).unwrap_or_default())
+            && self.is_vote_awaited(log)
+            && self.spared_by(log.end(), log) > config.far_bytes;
+        if expects_newer {
+            return Vec::new();
         }
         if self.awaited.is_some() {
             let holes = log.yet_to_come(log.inexcusable());

@@ -263,6 +263,7 @@ fn read_asked(sources: &mut Sources, lane: usize, asked: Vec<Absent>) -> (Work, 
 fn sweep_priority(replica: &Replica) -> Priority {
     match replica.leader() {
         Some((leader, _)) if leader == replica.me() => Priority::Client,
-        _ => Priority::Checkpoint,
+        // The node is not ready without them, and they are fewer bytes than a neighbour's backfill.
+        _ => Priority::Room,
     }
 }
