@@ -1,6 +1,6 @@
 # L2881: a quick start's bound limited what the second look found
 
-**Status: fixed.** Found in the simulator, while staging what the first fix of [L2041](l2041-a-lone-copy-hid-the-writes-after-a-jump.md) had left.
+**Status: fixed.** Found in the simulator, while staging what the first fix of [L2041](l2041-a-lone-copy-hid-the-writes-after-a-jump.md) had left. It was then shown on real processes, with a jump of 20 MB within one segment.
 
 **How it showed.** As L2041, with a jump that skips no whole segment. Three voters went on without an acknowledged write, although the member that had jumped held intact entries from after it.
 
