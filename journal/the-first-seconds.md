@@ -72,9 +72,9 @@ The queues grant bytes in order of rank, but only bind when the rate that they g
 
 | Class | Makes way for |
 |---|---|
-| A start's reads, a quorum's repair, and a segment that the log will need | Nothing |
+| A start's reads, and a quorum's repair | Nothing |
 | Other repair, and loading | A start, for 100 ms after its last read. Its proof and its first batch take no place |
-| Values and checkpoints | Those too |
+| Values, a backfill that has lasted, segments for the stock, and checkpoints | Those too |
 | Scrubbing | All the others |
 
 Work goes on while it has a call in flight or waits for a place, and for twice as long as its last call took, between 2 and 50 ms. A call that waits for a place now notices that its job has been raised, as a new leader's loading is.

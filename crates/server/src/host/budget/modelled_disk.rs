@@ -268,7 +268,7 @@ fn while_a_node_starts_the_others_load_and_scrub_one_call_at_a_time() {
     let start = share.begin_call(STARTING, UNIT, None).unwrap();
     share.end_call(start, UNIT, MS);
     let kinds = [QUORUM, Priority::Repair, Priority::Room, Priority::Checkpoint, Priority::Scrub];
-    assert_eq!(kinds.map(|priority| places(&share, priority)), [48, 1, 24, 2, 1]);
+    assert_eq!(kinds.map(|priority| places(&share, priority)), [48, 1, 1, 2, 1]);
     share.advance(101 * MS);
     assert_eq!(kinds.map(|priority| places(&share, priority)), [48, 24, 24, 24, 24]);
 }

@@ -32,12 +32,12 @@ fn waiter(class: usize) -> Option<Waiter> {
     }
 }
 
-/// Those that a class makes way for. A segment that came late would hold up its clients, so its job makes way for none.
+/// Those that a class makes way for. The job of a segment that is about to be late is raised, and then makes way for none.
 fn betters(class: usize) -> &'static [Waiter] {
     match class {
-        ..LOADING | ROOM => &[],
+        ..LOADING => &[],
         SCRUB => &[Waiter::FirstWrite, Waiter::Vote, Waiter::Node],
-        CHECKPOINT => &[Waiter::FirstWrite, Waiter::Vote],
+        ROOM | CHECKPOINT => &[Waiter::FirstWrite, Waiter::Vote],
         _ => &[Waiter::FirstWrite],
     }
 }
