@@ -72,3 +72,18 @@ The other members see the same in both. In the second, `caulk recover` keeps tha
 | A leader makes entries only while a majority has just answered it | That narrows the time, but the others cannot tell which writes came inside it. Not built |
 
 So the product stays as it is, and [the drill counts these calls apart](findings/changes-to-the-tests.md#overtaken-guards-in-the-failover-drill).
+
+## A comparison that fails at once could be a read
+
+All those options decide after the write has been sent. But a transaction that will write nothing need not be sent at all. In [this patch](overruled-writes-read-first.patch), the follower that takes a call
+evaluates its comparisons of single keys on its own state. If one fails, and the other branch only reads, it runs the transaction as a linearizable read without its writes. A failed comparison is then the answer.
+Otherwise the transaction is sent as before.
+
+It answers a claim of a lock that was held, and a guard that was stale, whatever becomes of the leader. It does nothing for a guard that is overtaken during the failover, as the drill's are.
+With it, K2706's test passed on real processes, as did the scripts of W528 and H1590, and 150 new seeds each of `usual`, `rack` and `harsh`.
+
+**It is not in the product, because two fault tests fail with it.** Both are [H1125](bugs/h1125-a-restarting-voter-is-preferred-to-a-slow-one.md)'s scripts, in their story at `seed=3`, where three voters with very slow disks take no write in 30 s.
+That is the symptom of [H647](bugs/h647-very-slow-disks-outlast-promise-5.md). Of the seeds 1 to 40, that story failed at one without the patch, and at three with a first form of it, which also read on the leader.
+So the patch probably only changes which seeds fail, but those numbers do not prove that. Two more scripts of `away` only print other details. It can go in once H647 is fixed.
+
+A leader could instead make no entry whose comparison holds only by uncommitted writes. That would answer the same calls, but needs a new version, and delays each hand-over of a lock by a commit. It was not built.

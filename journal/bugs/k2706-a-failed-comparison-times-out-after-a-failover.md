@@ -11,4 +11,7 @@ At 8,000 writes a second, 9 to 392 calls failed so in one failover. None had tak
 
 **Lead.** [Four further designs](../overruled-writes.md#what-it-costs-in-a-failover-under-load) were weighed. Each gives a wrong answer or spares few calls.
 
+**Tried.** A follower can answer a comparison that already fails there [by a read](../overruled-writes.md#a-comparison-that-fails-at-once-could-be-a-read). That passes the test below and keeps W528 fixed, but two other fault tests then fail, so it is kept as a patch.
+No design can answer a comparison that held when it came.
+
 **Test,** expected to fail: [`k2706_a_failed_comparison_times_out_after_a_failover`](../../bug-tests/open/k2706_a_failed_comparison_times_out_after_a_failover.py).
