@@ -39,7 +39,7 @@ Which it hits depends on the files that exist. On a quiet machine, two runs of o
 | A replay got 9 MB/s, while scrubbing had 47 and values 35. It ranks higher, but has one call in flight beside their nine | **Precedence:** a class has one place in flight, or its floor, while work that outranks it goes on | With both of its index files deleted, a node served watches after 3.7 s, from 6.2. Its replay got up to 32 MB/s, and scrubbing 17 |
 | After a jump, two members filled 34 MB on their own threads and 34 MB in jobs. Their stock lay unused in the skipped stretch | **The stock is carried:** it is renamed for the new end, and keeps its fill | No fill at all in the first 12 s. The full rate came after 9.5 s, from 13.1 |
 | Until it was proven, a member filled a whole segment on its own thread for the first old entries that it fetched | A hole below the commit gets no fill | Two members past the retained log wrote none on their own threads, from 34 MB. That had held each for 0.75 s |
-| Past the retained log, trims free nothing that the member has, so each new segment is filled | The log that it left behind waits to be recycled, as far as skipped log is yet to be fetched | In the script, 55 segments are prepared without a byte written |
+| Past the retained log, trims free nothing that the member has, so each new segment is filled | The log that it left behind waits to be recycled, as far as skipped log is yet to be fetched | In the script, the fill fell from 238 kB to none. A segment is still read first once the first scrub has ended |
 | Each returning node read 84 MB only to recycle them ([H2841](bugs/h2841-a-restart-forgot-the-maps-of-trimmed-segments.md)) | A start believes the maps of trimmed segments too | None are read |
 | A start read 72 kB of each of up to twelve segments in stock | Each further one gets a sixteenth of the last one's search, down to a block | 1.6 MB from 1.9, or 14 ms of a node's share |
 | A start frees its old spares at once, which makes a file system's syncs wait | Files are removed once the node acknowledges, or sooner if the disk is short of room | Not measured by itself: memory has no such cost |
@@ -95,6 +95,12 @@ So the fill stays, and is needed only until a log is first trimmed, or on a wipe
 - **No two files share a fill.** A new segment in the place that a carried one came from gets the fill of a random offset. `crates/model/src/carried_fill.rs` shows what breaks otherwise.
 - **Only log that the node never acknowledged may look blank.** So a node with no bound on what it acknowledged carries nothing. For the others, the disk is as if the stock had reached that far.
 - **A lone copy of the metadata may be from before the jump** ([L2041](bugs/l2041-a-lone-copy-hid-the-writes-after-a-jump.md)). A new file has zeros before the log's end, through which a quick start searches on. A carried one is blank there, so such a start now searches all of it.
+
+## What is left
+
+- **A short replay waits its turn behind other members' fetches.** With nine members of the machine fetching checkpoints, the others' replays got 9 to 20 MB/s in all, and they served watches after 5.8 s.
+  Ranking a short replay above repair would give them about 2 s, and by computation delay the votes by 0.3 s. It needs a full machine to judge, since [urgent loading](loading-urgently.patch) once hurt the clients.
+- **A cluster that has never trimmed its log has about two segments in stock,** and a wiped member has none. Both still fill.
 
 ## What we did not build
 

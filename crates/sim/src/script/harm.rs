@@ -204,6 +204,7 @@ impl Story {
         if let Some(offset) = args.number("checkpoint")?.or(args.number("index")?) {
             let mut files = kind.on(&*self.world[member].host.disk)?;
             files.sort();
+            files.retain(|(name, _)| !(args.has("no-twin") && name.starts_with("index-101-")));
             if args.has("newest") {
                 files.drain(..files.len().saturating_sub(1));
             }
