@@ -73,4 +73,5 @@ One run each on a quiet machine of 32 cores, in seconds. *After* has all of that
 - **Watches follow the vote by 0.2 to 1.6 s.** The end of the target is replayed from the disk, behind the neighbours' fetches.
 - **Ready needs 260 MB of old log for each member.** In that run the real disk was 95% busy, much of it with the checkpoints of all 45 nodes, and it stalled for 5 s.
 - **A fresh checkpoint has one source.** A leader that has only its own 20 MB/s needs 4 s to write it, after any that it has begun, and 7 s to read it for two members. That is why the votes past the retained log take 12 s.
-- We added `--disk-latency` to the drill, and have no quiet run with it.
+- **On a disk that answers late, one job has one call in flight.** With `--down 1 --rate 4000 --disk 200MB --disk-latency 4ms` a draft stored chunks at 13 MB/s, segments at 20 and slices at 7. It voted after 6.7 s and was ready after 19.5,
+  where the old code took 12.9 and 26.5. Those are single runs on a machine with a load of over 140. Larger calls, or several segments at once, are untried.
