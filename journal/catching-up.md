@@ -57,6 +57,8 @@ A member that had only crashed, or been cut off, was at first sent a *shortcut* 
 [stop a cluster](bugs/h1860-a-shortcut-costs-a-vote-that-is-soon-needed.md) that 0.3 keeps going. So such a member is sent the log in order again, and is slow to acknowledge. The figures above are of members that lost power,
 and were taken with the shortcut in. [The patch](catching-up-shortcut.patch) puts it back.
 
+[Release 0.5](members-that-kept-their-power.md) lets such a member skip again, without losing its vote.
+
 ## What is left
 
 [A later entry](catching-up-beside-clients.md) takes up the first two.

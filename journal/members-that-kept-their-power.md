@@ -47,9 +47,11 @@ The jump of a member that a majority needs stays too, since it must be made whoe
 
 ## What it gains
 
-Each figure is one run, in seconds, on a shared machine whose 32 cores were all busy. The usual p99 was 50 to 80 ms.
+Times are in seconds since the return, and each is of one run. At 5d6fa5e9 writes stayed slow for 58 to 60 s with the default log of 2 GB, and for 29 s with one of 1 GB. The target was 4.
 
-    caulk-lab rack-outage --clusters 1 --private-shares --down 2 --dark 60s --log-size 1GB --keys 100000 --fault FAULT
+    caulk-lab rack-outage --clusters 1 --private-shares --down 2 --dark 60s --fault FAULT
+
+**This change alone,** with `--log-size 1GB --keys 100000`, on a shared machine whose 32 cores were all busy. The usual p99 was 50 to 80 ms.
 
 | Fault | Jumps | Four keep up | Full rate | Has the state | Serves watches |
 |---|---|---|---|---|---|
@@ -57,4 +59,24 @@ Each figure is one run, in seconds, on a shared machine whose 32 cores were all 
 | `pause` | 0.3 | 1.9 | 3.0 | 18 | 26 |
 | `cut-off` | 1.1 | 1.8 | 3.0 | 20 | 27 |
 
-At 5d6fa5e9 writes stayed slow for 58 to 60 s. The first version of the drill's pause hung: a node was frozen while it held the lock of its disk's cap.
+Most of the time after the jump went to filling segments. Once a jump carried its stock of segments along, four kept up 1.1 to 1.2 s after a kill, and the full rate was back after 2.0. It was the same after an absence of 8 s and of 150 s.
+**With this release's other changes, on a quiet machine,** the full rate was back after 2.0, 1.5 and 2.0 s, and never fell again. Watches were served after 14 to 15 s.
+
+The limit is about 1 s. A restarted member reads its newest 8 MiB, which takes 0.4 s. It must then write the 2 s of log that the trio has yet to commit, which is 9 MB, while 4 MB/s more arrive. The drill adds up to a second,
+since it counts the end of the first half-second that has no slow write.
+
+The drill's time for `votes` is when a member first says `serving`. Here that is either just before its jump, or once it has the state. It votes in between too: in the audit's `storm-laggards`, one cast its vote 0.6 s after its jump.
+
+## What else was found
+
+- 500 new seeds each of `usual`, `rack` and `harsh` found no fault in the product. They showed [two rules of the oracle](findings/changes-to-the-tests.md#a-proven-member-votes-without-the-state-at-once) that had to change.
+- The first version of the drill's pause hung, because a node was frozen while it held the lock of its disk's cap.
+- In `storm-laggards` the longest wait for a write was 5.0 and 6.2 s in two runs, against 11.5 and 10.1 without the change. The machine was busy, and the runs reached different rates.
+
+## What is left
+
+- **One of those two runs broke promise 6,** at about 2,100 writes a second: a member was not in service 60 s after the last round. The others ran at 900 to 1,400 and held. [Release 0.4 fails in the same way](findings/checking-0-4-from-outside.md#laggards-are-slow-under-a-tight-budget)
+  at 2,700, and was not tried at this rate. The member had lost power, four others kept up, and so it was sent the log in order, not by the new rule. It got 5,400 entries in 30 s before it jumped. We think that the leader's reads were starved
+  by the budget of 4 MB/s, and that `chase.rs` was late because it judges only between two reads. Neither was confirmed, and no cure was tried.
+- One member of five that returns alone is still sent the log in order. That delays no write, but a checkpoint would often be less to move.
+- If a member without the state has the longest log, a failover takes two elections.
