@@ -1256,6 +1256,8 @@ An entry that is ruined again is judged afresh. No excuse for a lost write chang
 - In `a_fetched_checkpoint_gets_the_space_of_the_files_that_wait`, n2 now writes to a recycled segment after its jump, where it had made a new one. The script still demands that files wait, and then that none do.
 - `a_job_that_is_raised_while_it_waits_goes_on` now waits on the thread that made the claim, and sets the flag on another. A claim belongs to its thread.
 - The oracle reads from a segment's name which fill it has. It shares no code with the storage for that.
+- A disk can forget that a segment was carried ahead, and yet keep the new file that was made in its place. The node then uses the first by name, and salvages from the other. The oracle read the last,
+  and so said that a node served without an entry that it had. It now reads the first too, and aims its damage there.
 
 ## A member that was away
 

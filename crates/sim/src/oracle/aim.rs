@@ -27,9 +27,10 @@ impl Oracle {
 
     /// Where a byte of the log lies.
     pub fn spot(&self, member: NodeId, offset: u64) -> Option<Spot> {
-        let mut spot = None;
+        let mut spot = None::<Spot>;
         self.hosts[member.position()].disk.visit(|name, _, bytes| {
             if let Some(span) = format::segment(name).filter(|span| span.contains(&offset))
+                && !spot.as_ref().is_some_and(|it| format::are_rivals(name, &it.file))
                 && offset - span.start < bytes.len() as u64
             {
                 spot = Some(Spot { file: name.into(), offset: offset - span.start });

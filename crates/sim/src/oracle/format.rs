@@ -19,6 +19,12 @@ pub fn segment(name: &str) -> Option<Range<Offset>> {
     Some(start..start + length)
 }
 
+/// Whether two files are for the same segment of one directory. A disk can forget that one was renamed, and keep the other.
+/// A node uses the first by name, and each start copies into that what only the other has.
+pub fn are_rivals(name: &str, other: &str) -> bool {
+    segment(name).is_some() && name.split('-').take(5).eq(other.split('-').take(5))
+}
+
 /// The entry that a file is the state after, if it is a checkpoint.
 pub fn checkpoint(name: &str) -> Option<Index> {
     name.strip_prefix(CHECKPOINT)?.parse().ok().map(Index)

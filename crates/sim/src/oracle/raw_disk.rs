@@ -32,8 +32,12 @@ pub fn visit(host: &Host, mut visitor: impl FnMut(&str, &[u8])) {
 /// The log's bytes, from whichever segments hold them.
 pub fn read_log(host: &Host, span: Range<Offset>) -> Vec<u8> {
     let mut log = vec![NOTHING; span.end.saturating_sub(span.start) as usize];
+    let mut used = String::new();
     visit(host, |name, bytes| {
-        let Some(segment) = format::segment(name) else { return };
+        let Some(segment) = format::segment(name).filter(|_| !format::are_rivals(name, &used)) else {
+            return;
+        };
+        name.clone_into(&mut used);
         let start = span.start.max(segment.start);
         let end = span.end.min(segment.end).min(segment.start + bytes.len() as u64);
         if start < end {
