@@ -69,7 +69,7 @@ Five healthy nodes on tmpfs ran six times with this change and six without, by t
 
 - A burst of over 256 KiB on an idle cluster takes one or two round trips more.
 - Clients that keep over 2.3 s of work waiting get `too many requests`, where they used to wait.
-- If a needed follower's syncs take a second or more, the cluster takes only about 32 KiB for each round trip ([H2526](bugs/h2526-long-syncs-starve-a-needed-voter.md)).
+- A needed follower with long syncs was given ever less. [H2526](bugs/h2526-long-syncs-starve-a-needed-voter.md) has the cure, which stretches the horizon and the queue for it.
 - Under overload a trio's writes take about 6 s: the queue, the horizon, W, and the wait for a slow follower's next answer. Clients with a deadline of 5 s
   then got 284 writes a second where 758 are taken, and saw one pause of 10 s.
 

@@ -1,17 +1,39 @@
-# H2526: a needed voter with very long syncs is given too little
+# H2526: a needed voter with long syncs was given too little
 
-**Status: open.** A tester of [the new bound on the backlog](../a-backlog-in-seconds.md) found it. It is a cost of that bound, so release 0.4 does better here.
+**Status: fixed.** A test of [the new bound on the backlog](../a-backlog-in-seconds.md) found it. No release has it.
 
-**How it shows.** Two of five voters are down, and each sync of a third takes 1 s, however much it writes. Of 500 writes of 1 kB a second, 26 to 85 are taken, and the rest are refused with `too many requests`.
-Release 0.4 took 280 to 650, after timeouts of its own. With syncs of 2.2 s, one run took no write in 20 s.
+**How it showed.** Two of five voters were down, and each sync of a third took 1 s, however much it wrote. Of 500 writes of 1 kB a second, 26 to 85 were taken, and the rest were refused with `too many requests`.
+Release 0.4 took 280 to 650, after timeouts of its own. It began at syncs of about 400 ms.
 
-**For an operator.** If every commit needs a follower whose syncs take a second or more, the cluster takes only some tens of kilobytes a second.
-What helps: Bring back the other voters, or give that one a quicker disk.
+**Causes.** There were two, of which we had seen only the first. Each made every batch smaller than the last.
 
-**Cause.** The leader lets a majority have about 2 s of work, at the rate that they have lately shown. A round trip that takes longer than that, whatever its size, shows a lower rate each time. So the batches shrink to the least size.
+1. The leader lets a majority have 2 s of work, at the rate that they have lately shown. A round trip that takes longer than that, whatever its size, shows a lower rate each time.
+2. Once it refuses writes, it keeps half a second's work in its queue. If batches are 2.4 s apart, the next one then has a fifth of what the last had.
 
-**What was tried.** A least size of 128 KiB, in place of 32 KiB, would take four times as much here. But it left pauses of 11 to 19 s on disks that are short of bandwidth. The leader cannot tell the two kinds of disk apart from one size of batch.
+**Fix.** The horizon is at least five times what a small batch takes, up to 10 s. A leader that is held back by long round trips finds that time by letting the backlog drain, at most once in 20 s.
+And the queue admits at least one batch, or two if the last took all that there was. What a batch leaves behind is still cut to half a second's work.
 
-**Lead.** Now and then double the batch, and keep the longer horizon if the rate rises with it.
+These are the writes taken in the second half of a minute in the simulator, of 3,000, with one to three seeds. The disk is slow from the start in the first row, and turns slow under load in the others.
 
-**Test,** expected to fail: [`h2526_long_syncs_starve_a_needed_voter`](../../crates/sim/open-bugs/h2526_long_syncs_starve_a_needed_voter).
+| Each sync takes | Before | The queue alone | Both |
+|---|---|---|---|
+| 400 ms | 1,798 | 2,885 | 2,920 |
+| 600 ms | 388 to 551 | 1,475 | 1,514 to 1,721 |
+| 1 s | 200 to 224 | 131 | 2,675 |
+
+At 600 ms the first half minute is spent on finding the rate. In a run of two minutes at 700 ms, nothing was refused in the second.
+
+**What failed.**
+
+- A least size of 128 KiB, in place of 32 KiB, left pauses of 11 to 19 s on narrow disks.
+- One small batch is no measure. It met the end of a segment, took 1.8 s in place of 0.15, and brought H2521's pause back. The quicker of two now counts.
+- Three or four times the small batch's time left refusals at 600 ms, where a batch in a queue takes up to five times as long.
+- A whole batch that was left in the queue waited for two more round trips, and some of its calls timed out.
+- Probing as soon as a round trip took half of the horizon gave 2,200 at 600 ms, but cost five narrow disks a third of their rate. Waiting for two long round trips in a row left refusals.
+- Doubling a batch to see whether the rate rises was ruled out on paper. On a narrow disk that doubles the wait, and calls time out.
+
+**Cost.** An overloaded cluster's slow voter is idle for one short round trip in 20 s.
+A disk that is both very slow and very narrow does worse: with syncs of 600 ms and 9 kB a second, pauses rose from 7 s to 31 s. Shortening the horizon by the last round trip did not cure that, and halved the rate at 1 s.
+With syncs of 2.2 s, a write outlasts its call whatever the leader does.
+
+**Tests.** [`a_third_voter_with_long_syncs_is_given_large_batches`](../../crates/sim/scripts/away/a_third_voter_with_long_syncs_is_given_large_batches), and the planted bugs `long-syncs-shrink-the-backlog` and `refusals-shrink-each-batch`.

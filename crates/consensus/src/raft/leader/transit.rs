@@ -4,7 +4,7 @@
 //! is that every one of them is late, and none knows why.
 
 use super::Leader;
-use super::throughput::horizon;
+use super::throughput::usual_horizon;
 use super::transfer::Soundness;
 use crate::context::Context;
 use crate::message::Ack;
@@ -140,7 +140,8 @@ impl Leader {
         let is_heard = |peer| cx.peers.heard_at(peer).is_some_and(|at| cx.now < at + cx.patience() * 2);
         cx.fellow_voters().filter(is_heard).filter(|peer| {
             let delay = self.followers[peer].transit.present(cx.now);
-            let explained = |own: Duration| (own * UNEXPLAINED).min(horizon(cx) + own * WRITES_OF_A_REPLY);
+            let explained =
+                |own: Duration| (own * UNEXPLAINED).min(usual_horizon(cx) + own * WRITES_OF_A_REPLY);
             let is_blameless =
                 |it: &Ack| it.fitness.serving && it.fitness.has_room && explained(it.usual_delay) < delay;
             delay >= cx.patience() / 2 && self.followers[peer].ack().is_some_and(is_blameless)

@@ -14,7 +14,7 @@ use crate::config::Config;
 use caulk_consensus::Time;
 use std::time::Duration;
 
-/// The queue is judged over periods of at least this part of a request's timeout. Once it is cut short, it holds half a period's work.
+/// The queue is judged over periods of at least this part of a request's timeout. Once it is cut short, it holds half a period's work, or one batch.
 const PERIODS_PER_TIMEOUT: u32 = 7;
 /// It must be too long after so many in a row, since the first may have been a pause.
 const BAD_PERIODS: u32 = 2;
@@ -26,6 +26,8 @@ pub(super) struct Overload {
     /// What batches have taken since.
     taken: usize,
     bad_periods: u32,
+    /// How much the next batch may take. If batches are far apart, a queue that held less would make each smaller than the last.
+    batch_bytes: usize,
     /// When a batch took all that was queued, if nothing has come since.
     emptied_at: Option<Time>,
     /// What they took in the last period, for each second.
@@ -44,25 +46,30 @@ impl Overload {
     /// A batch has `taken` so many bytes, and left others `queued`. Returns whether the queue is to be cut short.
     fn on_batch(&mut self, taken: usize, queued: usize, now: Time, config: &Config) -> bool {
         self.taken += taken;
+        self.batch_bytes = if queued == 0 { self.batch_bytes.max(taken * 2) } else { taken };
         if queued == 0 {
             (self.bad_periods, self.emptied_at) = (0, self.emptied_at.or(Some(now)));
         }
         let (length, before) = (now.saturating_sub(self.began.0), self.began.1);
         if length < period(config) {
-            return false;
+            return now < self.until;
         }
         self.rate = self.taken as f64 / length.as_secs_f64();
         let is_bad = queued > self.work_of(config.request_timeout / 3) && queued + self.taken / 4 > before;
         self.bad_periods = if is_bad { self.bad_periods.saturating_add(1) } else { 0 };
         (self.began, self.taken) = ((now, queued), 0);
-        let is_overloaded = self.bad_periods >= BAD_PERIODS;
-        if is_overloaded {
+        if self.bad_periods >= BAD_PERIODS {
             self.prolong(now, config);
         }
-        is_overloaded
+        now < self.until
     }
 
-    /// Whether a write is refused that would wait behind so many `bytes`.
+    /// Whether a new write is refused that would wait behind so many `bytes`.
+    fn turns_away(&mut self, bytes: usize, now: Time, config: &Config) -> bool {
+        bytes > self.batch_bytes && self.refuses(bytes, now, config)
+    }
+
+    /// The same for one that a batch has left behind.
     fn refuses(&mut self, bytes: usize, now: Time, config: &Config) -> bool {
         let refuses = now < self.until && bytes > self.work_of(period(config) / 2);
         if refuses {
@@ -89,7 +96,7 @@ impl Proposer {
     pub(super) fn is_excess(&mut self, kind: Kind, cx: &Context) -> bool {
         self.overload.on_write(cx.now, cx.config);
         let ahead = if kind == Kind::Large { self.lanes.large_bytes() } else { self.ordinary_bytes() };
-        self.overload.refuses(ahead, cx.now, cx.config)
+        self.overload.turns_away(ahead, cx.now, cx.config)
     }
 
     /// A batch has taken so many `writes`, of this `weight`. The oldest of any excess are refused, since they have the least time left.
@@ -140,6 +147,21 @@ mod tests {
             assert!(!overload.on_batch(250_000, 550_000, now + MS, &config));
             assert!(!overload.on_batch(550_000, 0, now + 50 * MS, &config));
         }
+    }
+
+    /// H2526. The log takes all that is queued, but only every 2.4 s.
+    #[test]
+    fn an_overload_ends_although_batches_are_far_apart() {
+        let (config, mut overload) = (Config::new("n1".into(), "n1".into(), Vec::new()), Overload::default());
+        let verdicts = [1, 2].map(|second| overload.on_batch(1000, 9000, 1000 * MS * second, &config));
+        let admitted = Vec::from_iter((1..9).map(|batch| {
+            let now = 2000 * MS + 2400 * MS * batch;
+            let queued =
+                (0..50).take_while(|writes| !overload.turns_away(writes * 1000, now, &config)).count();
+            overload.on_batch(queued * 1000, 0, now, &config);
+            queued
+        }));
+        assert_eq!((verdicts, admitted), ([false, true], vec![2, 5, 11, 23, 47, 50, 50, 50]));
     }
 
     #[test]
