@@ -23,6 +23,15 @@ These are the writes taken in the second half of a minute in the simulator, of 3
 
 At 600 ms the first half minute is spent on finding the rate. In a run of two minutes at 700 ms, nothing was refused in the second.
 
+Five real nodes, of which two were down, were offered 1,000 writes a second. These are the writes taken in a second, from 43 to 73 s after the third's disk had turned slow. Each is one run on a busy machine, with the earlier probing that is described below.
+
+| Each write and each sync takes | Release 0.4 | Before | After |
+|---|---|---|---|
+| 300 ms | 749 | 133 | 800 |
+| 500 ms | 710 | 56 | 328 |
+
+So the second row is still short of 0.4. Its round trip is about 5 s, so the backlog can at best double in that time, and it begins at 32 KiB. We did not run it for long enough to see it arrive.
+
 **What failed.**
 
 - A least size of 128 KiB, in place of 32 KiB, left pauses of 11 to 19 s on narrow disks.
