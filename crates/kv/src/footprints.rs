@@ -15,6 +15,8 @@ const LONGEST_STEM: usize = 78;
 /// A list with more marks than the first is thinned to at most the second.
 const MOST_MARKS: usize = 384;
 const MARKS_AFTER_THINNING: usize = 256;
+/// Keys are set apart if the branches on the way to them could be so many times as numerous, and still each have a mark.
+const SLACK: usize = 4;
 
 #[derive(Clone)]
 pub(crate) struct Footprints {
@@ -78,6 +80,24 @@ fn thin_if_full(marks: &mut Vec<Mark>) {
     }
 }
 
+/// How many bytes all the stems share, and the marks by the byte that follows. There must be a mark.
+fn part(marks: &[Mark]) -> (usize, Vec<&[Mark]>) {
+    let (lowest, highest) = (marks[0].stem(), marks[marks.len() - 1].stem());
+    let shared = lowest.iter().zip(highest).take_while(|(one, other)| one == other).count();
+    (shared, marks.chunk_by(|one, other| one.stem().get(shared) == other.stem().get(shared)).collect())
+}
+
+/// Whether `thin` would join no marks across `edge`, even if every branch took its whole share of `room`.
+fn spares(marks: &[Mark], edge: &[u8], room: usize) -> bool {
+    if marks.len() < 2 {
+        return true;
+    }
+    let (shared, branches) = part(marks);
+    let own = branches.iter().find(|branch| branch[0].stem().get(shared) == edge.get(shared));
+    !edge.starts_with(&marks[0].stem()[..shared])
+        || branches.len() <= room && own.is_none_or(|own| spares(own, edge, room / branches.len()))
+}
+
 /// Adds at most `room` marks to `kept`, which stand for all that `marks` do.
 ///
 /// Where the stems part, the branches share the room evenly, and what a small one leaves goes to the larger. So a million
@@ -86,10 +106,7 @@ fn thin(marks: &[Mark], room: usize, kept: &mut Vec<Mark>) {
     if marks.len() <= room {
         return kept.extend_from_slice(marks);
     }
-    let (lowest, highest) = (marks[0].stem(), marks[marks.len() - 1].stem());
-    let shared = lowest.iter().zip(highest).take_while(|(one, other)| one == other).count();
-    let mut branches =
-        Vec::from_iter(marks.chunk_by(|one, other| one.stem().get(shared) == other.stem().get(shared)));
+    let (shared, mut branches) = part(marks);
     if branches.len() > room {
         let mut joined = Mark { is_prefix: true, length: shared as u8, ..marks[0] };
         marks.iter().for_each(|mark| joined.take_in(mark));
@@ -148,6 +165,14 @@ impl Footprints {
             marks[first..].iter().take_while(|mark| mark.stands_for(&keys.key) || keys.contains(mark.stem()))
         });
         touched.filter(|mark| mark.last >= start).map(|mark| mark.first.max(start)).min()
+    }
+
+    /// Whether `keys` are unlikely to share a mark with their neighbours soon, if those become more.
+    pub fn sets_apart(&self, keys: &Keys) -> bool {
+        let spares_both = |edge| {
+            [&self.aged, &self.marks].iter().all(|marks| spares(marks, edge, MARKS_AFTER_THINNING / SLACK))
+        };
+        spares_both(&keys.key) && (keys.is_single() || spares_both(&keys.end))
     }
 
     pub fn encode(&self, out: &mut Vec<u8>) {

@@ -269,8 +269,11 @@ impl Store {
     pub(crate) fn keeps_place(&self, keys: &Keys, start: Revision) -> bool {
         let start = start.max(Revision(self.history_began.0.max(1) + 1));
         let is_whole = self.trim_units.floor == self.history_began;
-        let is_known_quiet =
-            || self.footprints.as_ref().is_some_and(|it| it.first_change(keys, start).is_none());
+        let is_known_quiet = || {
+            self.footprints
+                .as_ref()
+                .is_some_and(|it| it.first_change(keys, start).is_none() && it.sets_apart(keys))
+        };
         let is_served = start == self.first_event_from(start) || self.has_only_trimmed(start);
         is_served && (is_whole || start > self.middle_of_history() || is_known_quiet())
     }

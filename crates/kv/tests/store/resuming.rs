@@ -149,6 +149,28 @@ fn a_watch_outlasts_a_clean_stop_whatever_happens_while_it_resumes() {
     }
 }
 
+/// W2901. The prefix has marks of its own at the stop, and loses them to its neighbours before the watch resumes.
+#[test]
+fn a_watch_outlasts_a_clean_stop_in_which_its_neighbours_become_more() {
+    let (mut cluster, mut watchers) = (Cluster::new(), Watchers::new(1000));
+    cluster.keep_footprints();
+    let write = |cluster: &mut Cluster, jobs: std::ops::Range<u32>| {
+        jobs.filter(|&job| job != 500).for_each(|job| _ = cluster.op(put(&format!("jobs/{job}/"), "")))
+    };
+    let watched = [keys("jobs/500/", "jobs/5000"), keys("quiet/", "quiet0")];
+    watched.iter().for_each(|keys| _ = exchange(&cluster, &mut watchers, create(keys.clone(), 0, false)));
+    write(&mut cluster, 400..700);
+    exchange(&cluster, &mut watchers, Vec::new());
+    trim(&mut cluster);
+    watchers.notify_last_progress(&cluster.follower);
+    assert_eq!(exchange(&cluster, &mut watchers, Vec::new()), [WatchNews::Progress(Some(WatchId(0)))]);
+
+    write(&mut cluster, 700..900);
+    trim(&mut cluster);
+    assert!(resume(&cluster, watched[0].clone(), 2).is_err(), "without that message it would have ended");
+    assert_eq!(resume(&cluster, watched[1].clone(), 2), Ok(vec![]));
+}
+
 /// W2702.
 #[test]
 fn a_client_that_compares_the_confirmation_with_its_start_is_told_the_stores_revision() {
