@@ -14,3 +14,4 @@ So was a watch whose place was trimmed during the restart, and one whose marks w
 **What is left.** If keys of very many new shapes appear beside a quiet prefix while its watcher reconnects, they can still use up that room. That is [W2900](w2900-a-quiet-prefix-among-busy-ones-ends-at-a-kill.md) after a clean stop.
 
 **Tests.** `a_watch_outlasts_a_clean_stop_whatever_happens_while_it_resumes` and `a_watch_outlasts_a_clean_stop_in_which_its_neighbours_become_more`.
+On real processes, [`w2901_a_clean_stop_ends_a_watch_whose_key_then_changes`](../../bug-tests/fixed/w2901_a_clean_stop_ends_a_watch_whose_key_then_changes.py) needs the message at the stop.

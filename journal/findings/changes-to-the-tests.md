@@ -1300,3 +1300,11 @@ With the voters that were already unsure, those must be a majority. It sets noth
 It now writes another key first, and makes the same demands. The planted bug `no-last-progress` is now caught by a test of the store, since the watches of the story on real processes no longer need that message.
 
 `a_lost_node_fetches_a_manifest` cuts a checkpoint at its manifest. Footprints have made the first chunk one block longer, so it cuts one block later.
+
+Five programs changed as they moved to `bug-tests/fixed`. Each still fails on the program from before its fix, and a second reading found none weaker.
+
+- W2702's names gRPC's C++ library as its user agent, and also demands that other clients are confirmed as before.
+- W2705's watches a prefix, which the key's own revision cannot vouch for.
+- W2711's runs `fleet heal` and demands its reason, in place of waiting a minute for a heal that must not come.
+- W2713's demands both the refusal and the warning under `--allow-slow`, where either used to do.
+- W2738's waits for the full disk to be reported, in place of a fixed time.
