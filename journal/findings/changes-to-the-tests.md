@@ -1166,11 +1166,15 @@ The oracle let a node serve without a checkpoint for what it lacks only after 4 
 was proven before the step, so the oracle drops it for such a node too. It still demands that each lacking entry is committed, was never ruined on that disk, and that the directory is not new.
 That a node which owes a witness's check still waits is now shown by the script `a_member_that_owes_a_check_does_not_vote_at_once`, and no longer by the oracle. No excuse for a lost write changes.
 
+**A second reading found the check weaker than that.** It looks only at entries that a status has listed as damage, and a proven node that lacks only what it skipped now lists none. For such a node, the product's own
+`is_only_behind` therefore decides whether the check applies. That function has its unit test and three planted bugs, and the script `a_member_that_has_skipped_and_is_damaged_casts_no_vote`. The oracle's checks of winners and of
+lost writes are unchanged. To close the gap, the status would have to name the skipped entries.
+
 ## A term that only a status had
 
 In the usual seed 28000041 a candidate's sync failed, so its new term reached neither its disk nor a peer. Its status never falls, and went on showing that term while it recovered in the one before.
 The oracle took the status's term for the one whose vote the recovery had spent. After a crash the node campaigned in it, which is safe, and the oracle called that a second vote.
-It already passed over such a term while the process ran, and now does not carry it into the next process either.
+It already passed over such a term while the process ran, and now does not carry it into the next process either. As within a process, that also forgets a vote that was synced, if the disk failed later in the same term.
 
 ## A status in the middle of a repair
 
