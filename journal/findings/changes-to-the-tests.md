@@ -1312,3 +1312,10 @@ Five programs changed as they moved to `bug-tests/fixed`. Each still fails on th
 - W2711's runs `fleet heal` and demands its reason, in place of waiting a minute for a heal that must not come.
 - W2713's demands both the refusal and the warning under `--allow-slow`, where either used to do.
 - W2738's waits for the full disk to be reported, in place of a fixed time.
+
+## After long syncs were told from narrow disks
+
+`a_slow_majority_is_kept_busy_and_is_never_given_much_more_than_the_horizon` demanded rounds of about 2 s from a majority whose least round trip is 1 s. That limit is the cause of [H2526](../bugs/h2526-long-syncs-starve-a-needed-voter.md).
+The case now has a round trip of 300 ms, and up to 6 rounds in 50 may be probes, which are shorter. Its other three cases are the same.
+
+The round trip of 1 s has moved to `a_majority_with_long_syncs_is_given_most_of_what_it_can_write`, beside two longer ones. It demands a rate, which the old test did not, and **allows rounds of 5.5 s where 2.4 s were allowed.** That is looser, by design. A second reading noticed that this entry was missing.
