@@ -1291,8 +1291,16 @@ The seed is most likely a case of [H2262](../bugs/h2262-a-forgotten-term-makes-a
 it may be a committed entry, and the report is right. The excuse is wider than the product only for a tail before a known commit, outside a blackout. It was not narrowed to that, because the oracle knows which entries were committed,
 but not which of those commits a survey hears of. A script guards that case instead. `end_blurred` is read in three more places. One excuses a refusal, `is_pointed_to` then demands a report, and `can_deny` is false of a node with a lone copy anyway. So it excuses no lost write.
 
-The rest of the fix of L2041 adds a refusal, and so an excuse for it, `has_bytes_past_a_hole`. It is tried last, and only for a voter that has lost its term and whose disk shows a whole block of other bytes past blank space.
+The rest of the fix of L2041 adds a refusal, and so an excuse for it, `has_bytes_past_a_hole`. It is the last of the excuses for unknown tails, and is only for a voter that has lost its term and whose disk shows a whole block of other bytes past blank space.
 With the voters that were already unsure, those must be a majority. It sets nothing that another check reads.
+
+**Its second reading: it excuses no lost write, but is wider than the product.** The product refuses on such bytes only outside a blackout, and only beyond every known commit, and the excuse asks neither. It is also counted
+under the label of voters that lost their memos and their ends. It has not been narrowed yet, since that needs a long run. A test of row 4 guards the condition on the commit, and nothing but that label's ceiling guards the one on blackouts.
+
+## A restart during `caulk recover`
+
+The script of [W2404](../bugs/w2404-a-restart-during-recover-forgets-the-doubt.md) crashed the voters 1 s after the command, when they had copied the doubtful entry. With the fix they have yet to go on by then, so the report returns.
+One story therefore waits until the entry is copied. Another keeps the 1 s, and runs the command again. Both make the old demand of the watch.
 
 ## A backup of the last revision before a gap
 
