@@ -38,7 +38,7 @@ We did not run the drill with each change alone turned off. The last column is w
 
 ## Results
 
-One run each on a quiet machine of 32 cores, in seconds. *After* has all of that day's work on returning members, and not only this page's. It lacks the last two changes under [Wrong guesses](#wrong-guesses).
+One run each on a quiet machine of 32 cores, in seconds. *After* has all of that day's work on returning members, and not only this page's. It lacks the changes of the first three points under [Wrong guesses](#wrong-guesses).
 
 | Case | Figure | Before | After | Target | Limit |
 |---|---|---|---|---|---|
@@ -56,6 +56,9 @@ One run each on a quiet machine of 32 cores, in seconds. *After* has all of that
 - **We fetched the log after an old checkpoint while the leader wrote a fresh one,** since that log is needed later anyway. But it goes in slices, and nothing more is asked for while those wait. So no chunk was stored before the
   second second, or on a private share the fifth. The member now waits for the fresh checkpoint for up to 2 s, which its disk spends on the clients' backlog.
 - **We raised the backfill above checkpoints, and so above the reading of a cold state's values.** Members that had missed nothing were then the last to be ready, after 30 to 33 s. Both now have the same rank.
+- **We gave the leader's fresh checkpoint the rank of a repair, which only the drill's uncapped survivors could afford.** On five machines with logs of 2 GB and one disk each, the votes still took 15 to 18 s. All the checkpoints together were written at
+  25 MB/s for the first 10 s, while 170 MB/s of log went to members that had given up waiting. Its steps of 256 KiB stood in one queue with their reads of 1 MiB. It now ranks above repair, and below all that writes wait for.
+  In one cluster with `--log-size 2GB --disk 100MB`, it is offered after 2.3 s where it took 4.9, and the votes take 6.2 s where they took 8.4. Those are single runs, and we have not gone back to five machines.
 - A low priority was not enough for the reading back of an old checkpoint. On a disk that only two nodes use, the budget believed in 200 to 400 MB/s, and that reading took half the disk from the backlog. It has to pause.
 - The quicker start filled a tight disk in `a_member_that_is_full_after_short_runs_gets_out_by_itself`. A member that caught up wrote seven checkpoints in 40 ms, and a failed sync then left so many holes that its metadata had no room to grow.
   A follower that is behind now begins no checkpoint while its last is ageing. A disk that is filled to the last block by other means can still keep a node from saving much larger metadata, until somebody makes room.

@@ -14,6 +14,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 /// The same as that of a read for a peer that an election waits for.
 const AWAITED: Priority = Priority::Quorum { lacking_bytes: 0 };
+/// Below all that writes wait for, and above the fetches that it makes needless. In one queue with those, its short steps got a fraction of their bytes.
+const AWAITED_UNDER_A_LEADER: Priority = Priority::Quorum { lacking_bytes: u64::MAX };
 /// A large state's checkpoint makes way for the log until that has grown by this part of the state.
 const STATE_PER_OLD_VERSIONS: u64 = 16;
 /// An overdue checkpoint spares a start this many times its own size of log. So writing it and reading it back is the lesser work.
@@ -97,7 +99,10 @@ impl Open {
         let (is_awaited, done_bytes) =
             (self.checkpointer.is_awaited.clone(), self.checkpointer.done_bytes.clone());
         let raises = [
-            (is_awaited.clone(), if self.consensus.leader().is_some() { Priority::Repair } else { AWAITED }),
+            (
+                is_awaited.clone(),
+                if self.consensus.leader().is_some() { AWAITED_UNDER_A_LEADER } else { AWAITED },
+            ),
             (self.checkpointer.is_overdue.clone(), Priority::Repair),
             (self.checkpointer.is_cramped.clone(), Priority::Client),
         ];
