@@ -1,6 +1,6 @@
 # Where the time goes in a rack outage
 
-[The same runs on release 0.4](findings/a-fleet-loses-a-rack.md) have the newest tables.
+[The runs on release 0.5](findings/a-fleet-loses-a-rack-on-0-5.md) have the newest tables, and what stands in the way today. [Those on 0.4](findings/a-fleet-loses-a-rack.md) came between.
 
 ## The questions
 

@@ -9,7 +9,13 @@ Both need separate machines, for [the same reasons as before](../where-the-time-
 2. Does a full machine keep its rate when its disk and link are its own? That takes five.
 
 The commands, seeds and sizes are those of [the earlier runs](../where-the-time-goes.md), so that the two can be compared. The build is `--release` at 7339badd. Each question got one run, and neither was repeated.
-[The results](../../docs/results/README.md#a-fleet-loses-a-rack) have the clusters' times.
+
+| Clusters, and their targets for a first write and the full rate | How many | First write: median; 90%; slowest | Full rate: median; 90%; slowest |
+|---|---|---|---|
+| Three members in the rack (1 s, 5 s) | 559 | 0.61; **1.4; 3.9** | 1.5; 4.0; **26** |
+| The same, and another was already down (3.5 s, 5 s) | 36 | 1.2; **4.1; 7.2** | 3.0; **8.0; 24** |
+| One or two members in the rack (1 s, 6 s) | 119 | 0.06; 0.22; **2.7** | 1.5; 4.0; **19** |
+| Of all with three in the rack, those that take 8,000 writes a second | 13 | **1.2; 2.3; 2.3** | **6.5; 18; 23** |
 
 ## 720 clusters on 81 machines
 
