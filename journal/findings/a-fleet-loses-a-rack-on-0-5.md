@@ -64,7 +64,7 @@ The full size has logs of 2 GB, for which these machines have no room, and 9.6 m
 |---|---|---|---|
 | Median; p99 | 59; 799 | 55; 2,210 | 46; 2,180 |
 
-The later p99 is that of the busy clusters that were left with three members, whose writes must age for 2 s.
+The later p99 is probably that of the busy clusters that were left with three members, whose writes must age for 2 s.
 
 **The last were last because of a slow machine, or of a fault that left no voter to spare.** In every phase, the last node stood on a machine that lost 59% of its time or more. The twelve clusters that were left with three members took 2.4 s at the median,
 and the four slowest first writes are theirs. The others' slowest took 3.0 s. Here are the clusters with three in the rack, by their machines. A machine counts as starved if it lost 30% of the minute.
@@ -84,8 +84,8 @@ A fall is judged against the cluster's own usual p99, which is lower on good mac
 
 | Gap | The measurement | A lead |
 |---|---|---|
-| The rate does not last among many machines | Of 1,185 falls, 893 were in clusters that take under 100 writes a second. The median one came 30 s after the return, lasted 1 s, and had a p99 of 530 ms. Scrubbing then read 120 to 175 MB/s on each machine, and all else under 60 | Not traced. The machines share their hosts' disks, and pauses of a host look the same. A run with the scrubber off would tell them apart |
+| The rate does not last among many machines | Of 1,185 falls, 893 were in clusters that take under 100 writes a second. The median one came 30 s after the return, lasted 1 s, and had a p99 of 530 ms. Scrubbing then read 120 to 175 MB/s on each machine, and all else came to under 70 | Not traced. The machines share their hosts' disks, and pauses of a host look the same. A run with the scrubber off would tell them apart |
 | With four members, or two slow machines, a slow one is in every commit | The third and fourth rows above | None that keeps commits safe on four disks. Keepers are the remedy |
 | With three members, the first write takes 2 to 6 s | A trio must age for 2 s, and then each write | That is the price of disks that drop syncs. Keepers avoid it |
-| The first write takes 0.35 s, against a limit of 0.15 | The disks' shares are 87 to 99% used from the first moment, and returning nodes are proving for half of the time on five machines | [Fewer syncs before the proof](../the-first-seconds.md) |
+| The first write takes 0.35 s, against a limit of 0.15 | The disks' shares are 87 to 99% used from the first moment, and returning nodes are proving for half of the time on five machines | None. Most of it is [the 2.2 MB that a node reads before its proof](../the-first-seconds.md#on-a-full-machine) |
 | A member that was away votes after 18 s when its leader's disk is shared too | Above | The rank that has since been raised. In one cluster that took the vote from 8.4 to 6.2 s |
