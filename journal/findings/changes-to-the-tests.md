@@ -1297,6 +1297,10 @@ With the voters that were already unsure, those must be a majority. It sets noth
 **Its second reading: it excuses no lost write, but is wider than the product.** The product refuses on such bytes only outside a blackout, and only beyond every known commit, and the excuse asks neither. It is also counted
 under the label of voters that lost their memos and their ends. It has not been narrowed yet, since that needs a long run. A test of row 4 guards the condition on the commit, and nothing but that label's ceiling guards the one on blackouts.
 
+**A later start.** In the usual seed 136301719456875, a voter started with no metadata and saved that its term may be old. It then lost power, and its last block became unreadable. Its next start had several copies,
+and so the oracle stopped at an earlier hole, while the node read on after its last intact entry, as it has since the first fix of L2041. That block could be of any term and lay beyond every known commit, so the report was right.
+The same excuse now also takes `hides_an_end_past_a_hole` for a voter that has lost its term. That too explains only a refusal. The script is `regressions/a_lost_term_stays_lost_through_a_second_start`. **It has had no second reading.**
+
 ## A restart during `caulk recover`
 
 The script of [W2404](../bugs/w2404-a-restart-during-recover-forgets-the-doubt.md) crashed the voters 1 s after the command, when they had copied the doubtful entry. With the fix they have yet to go on by then, so the report returns.

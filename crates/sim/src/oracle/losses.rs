@@ -508,8 +508,9 @@ impl Oracle {
         if self.unnamed_voters().iter().any(may_hide_an_epoch) {
             return Some(Excuse::TermsUnknown);
         }
-        let jumpers =
-            voters.filter(|voter| self.is_without_its_term(voter) && self.has_bytes_past_a_hole(voter));
+        // Until it has a target, each later start of such a node reads its tail in the same way, however many copies it finds.
+        let may_hide_more = |voter| self.has_bytes_past_a_hole(voter) || self.hides_an_end_past_a_hole(voter);
+        let jumpers = voters.filter(|voter| self.is_without_its_term(voter) && may_hide_more(voter));
         let unnamed = self.unnamed_voters().into_iter().filter(|it| it.0 == voters).map(|it| it.1);
         let unsure = unnamed.fold(unsure.union(jumpers), NodeSet::union).filter(|it| voters.contains(it));
         (!jumpers.is_empty() && unsure.len() >= voters.majority()).then_some(Excuse::TailsUnknown)
