@@ -1299,7 +1299,7 @@ under the label of voters that lost their memos and their ends. It has not been 
 
 **A later start.** In the usual seed 136301719456875, a voter started with no metadata and saved that its term may be old. It then lost power, and its last block became unreadable. Its next start had several copies,
 and so the oracle stopped at an earlier hole, while the node read on after its last intact entry, as it has since the first fix of L2041. That block could be of any term and lay beyond every known commit, so the report was right.
-The same excuse now also takes `hides_an_end_past_a_hole` for a voter that has lost its term. That too explains only a refusal. The script is `regressions/a_lost_term_stays_lost_through_a_second_start`. **It has had no second reading.**
+The same excuse now also takes `hides_an_end_past_a_hole` for a voter that has lost its term. That too explains only a refusal. The script is `regressions/a_lost_term_stays_lost_through_a_second_start`. A second reader agreed that the report is right, and that the change excuses no lost write.
 
 ## A restart during `caulk recover`
 
