@@ -132,6 +132,11 @@ impl Scrubber {
         self.pacing.passes() > 0
     }
 
+    /// In its first pass.
+    pub fn has_come_to_blank_space(&self) -> bool {
+        self.has_seen_everything() || matches!(self.place, Place::Fill(_))
+    }
+
     pub fn is_overdue(&self, now: Time) -> bool {
         self.pacing.is_overdue(now)
     }

@@ -64,7 +64,9 @@ impl Open {
         if let Some(saved) = found {
             self.end_write(context)?;
             let log = self.consensus.log();
-            self.storage.at_home(|storage| storage.adopt_maps(saved, log.holdings(), log.trim().end));
+            // Nobody reads trimmed log. Only the first check of the blank space would find damage that it took while the node was down.
+            let trim = if self.scrubber.has_come_to_blank_space() { 0 } else { log.trim().end };
+            self.storage.at_home(|storage| storage.adopt_maps(saved, log.holdings(), trim));
         }
         Ok(())
     }
