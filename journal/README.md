@@ -245,6 +245,7 @@ These are diaries, not decisions.
 - [Release 0.2 as a user gets it](findings/the-packages-of-0-2.md)
 - [A fleet loses a rack, on release 0.4](findings/a-fleet-loses-a-rack.md)
 - [A fleet loses a rack, on release 0.5](findings/a-fleet-loses-a-rack-on-0-5.md)
+- [Returns on a quiet machine, 0.4 against 0.5](findings/returns-on-a-quiet-machine.md)
 - [Release 0.4 as a user gets it](findings/the-packages-of-0-4.md)
 - [What the simulator found in the rules for members, directories and racks](findings/simulating-members.md)
 - [Full logs on separate machines](findings/full-logs-on-separate-machines.md)
