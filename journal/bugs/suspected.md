@@ -152,3 +152,15 @@ its way to the disk. The service learns of a trim after the step's writes, so th
 
 While 0.5 was being written, `--climate rack --first-seed 69000126 --seeds 1` ended with "n6's files take up 1090048 bytes, where 478198 are stated". That node was a learner that was still recovering.
 The seed has no blackout. Nobody has traced it, so the fault may be the product's or the stated size's. It has no script, and seeds are drawn anew as the code changes.
+
+## Members that would vote if asked are never asked
+
+A test of [jumps](../members-that-kept-their-power.md) on real processes found this twice in two runs, with `--recovery-budget 100KB`. Two proven members have jumped, a third is recovering, and the two with the state die. One of those returns after a power loss.
+It waits for a serving witness. The two that have jumped serve only if a candidate asks, or after 5 s without a leader while their repair gets on, and neither happens. No write was taken for 35 s, until the fifth returned.
+With a budget of 1 MB, writes resumed after 20 s. Nothing was lost, the members were not healthy by their own word, and 0.4 was not tried. It has no script. The lead is to drop the condition on the repair for a member that would vote if asked.
+
+The same test saw a start report entries as "damaged or missing" after a plain kill just after a jump, in 5 of 26 rounds. That was not traced.
+
+## The oracle may misread a directory's id
+
+By reading, `Oracle::directory` takes the last part of a segment's name for the directory's id. The name of a recycled or carried segment goes on after that. It matters only once no copy of the metadata is left.
