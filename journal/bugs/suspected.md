@@ -164,3 +164,14 @@ The same test saw a start report entries as "damaged or missing" after a plain k
 ## The oracle may misread a directory's id
 
 By reading, `Oracle::directory` takes the last part of a segment's name for the directory's id. The name of a recycled or carried segment goes on after that. It matters only once no copy of the metadata is left.
+
+## Four new seeds after the work on speed
+
+At 1a98dae7, under `--after-blackout report`, 1,566 seeds of `usual`, 2,263 of `rack` and 2,537 of `harsh` had four failures. None is a lost write or a wrong answer, and none has a script. Seeds go another way
+with each change, so we do not know which are new. At 5fc2b447, 841 seeds of `harsh` had one needless refusal (932000446), of another kind.
+
+| Seed | What it shows |
+|---|---|
+| Usual 912000360 | `serves, and has not repaired`, just as a trim removes the last other hole. It looks like [the case above](#a-node-said-that-it-served-one-step-before-it-had-synced-a-repair) |
+| Usual 912000185, harsh 932000674 | Two voters stop a second or two after an election that followed a blackout, and the three that are left are not quick with their keepers. Not traced |
+| Harsh 932000938 | Two voters run on other directories, and the cluster reports that. The oracle calls it needless. Not traced |
