@@ -21,7 +21,7 @@ use clap::Parser;
 use schedule::Stage;
 use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, ExitCode};
 
 const NEXT_VERSION: &str = "--features=caulk/next-version";
 
@@ -60,8 +60,14 @@ enum Task {
     DistTest,
 }
 
-fn main() -> Result<()> {
-    match Task::parse() {
+/// An error is printed without a backtrace, which would only show where a stage was started.
+fn main() -> ExitCode {
+    let result = carry_out(Task::parse()).inspect_err(|error| eprintln!("Error: {error:#}"));
+    if result.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn carry_out(task: Task) -> Result<()> {
+    match task {
         Task::Test(args) => pipeline::run(&args),
         Task::Stage { stage } => run_stage(stage),
         Task::Audit { words } => audit::build_and_run(&words),

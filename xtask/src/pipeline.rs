@@ -2,7 +2,7 @@
 //!
 //! Each stage is a process, `cargo xtask stage NAME`, so that it can be given cores, and its lines its name.
 
-use crate::results::{self, TestResult};
+use crate::results::{self, LastWords, TestResult};
 use crate::schedule::{self, LEAST_OWN_CORES, Plan, Stage};
 use crate::{kubernetes, nextest, released, target_dir, tools};
 use anyhow::{Context, Result, ensure};
@@ -70,6 +70,7 @@ struct Outcome {
     began: Duration,
     took: Duration,
     result: Result<()>,
+    last_words: LastWords,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -141,12 +142,13 @@ impl Pipeline {
             return;
         }
         let began = self.began.elapsed();
-        let result = self.run_stage(stage, precedence);
+        let mut last_words = LastWords::default();
+        let result = self.run_stage(stage, precedence, &mut last_words);
         let took = self.began.elapsed() - began;
-        self.outcomes.lock().unwrap().push(Outcome { stage, began, took, result });
+        self.outcomes.lock().unwrap().push(Outcome { stage, began, took, result, last_words });
     }
 
-    fn run_stage(&self, stage: Stage, precedence: Precedence) -> Result<()> {
+    fn run_stage(&self, stage: Stage, precedence: Precedence, last_words: &mut LastWords) -> Result<()> {
         let (name, (lines, output)) = (name(stage), std::io::pipe()?);
         let [program, args @ ..] = precedence.prefix();
         let mut command = Command::new(program);
@@ -159,6 +161,7 @@ impl Pipeline {
             let line = String::from_utf8_lossy(&line?).into_owned();
             println!("{name:>13} | {line}");
             self.tests.lock().unwrap().extend(TestResult::parse(&line));
+            last_words.note(line);
         }
         let status = child.wait()?;
         ensure!(status.success(), "{status}");
@@ -179,12 +182,15 @@ impl Pipeline {
         }
         outcomes.sort_by_key(|outcome| outcome.began);
         println!("\n{:<13} {:>6} {:>6}", "stage", "began", "took");
-        for Outcome { stage, began, took, result } in outcomes.iter() {
+        for Outcome { stage, began, took, result, .. } in outcomes.iter() {
             let verdict = result.as_ref().map_or_else(|error| format!("FAILED: {error:#}"), |()| "ok".into());
             println!("{:<13} {:>6} {:>6}  {verdict}", name(*stage), minutes(*began), minutes(*took));
         }
         println!("{:<20} {:>6}", "in all", minutes(self.began.elapsed()));
         let failed = outcomes.iter().filter(|outcome| outcome.result.is_err());
+        for Outcome { stage, last_words, .. } in failed.clone() {
+            println!("\nThe last lines of {}:\n{last_words}", name(*stage));
+        }
         let failed = Vec::from_iter(failed.map(|outcome| name(outcome.stage)));
         ensure!(failed.is_empty(), "these stages failed, as their lines above say: {}", failed.join(", "));
         Ok(())

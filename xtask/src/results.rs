@@ -1,6 +1,32 @@
-//! The results of single tests, as nextest prints them.
+//! What the stages print: the results of single tests, and the words with which a stage failed.
+
+use std::collections::VecDeque;
+use std::fmt;
 
 const SLOWEST_SHOWN: usize = 25;
+const LAST_LINES_SHOWN: usize = 30;
+
+/// The end of a stage's output, for a reader who is shown only the end of a long log.
+#[derive(Default)]
+pub struct LastWords(VecDeque<String>);
+
+impl LastWords {
+    /// Backtraces and blank lines are left out, since they would push out the cause.
+    pub fn note(&mut self, line: String) {
+        let words = line.trim_start();
+        let is_frame = words.split_once(": ").is_some_and(|(number, _)| number.parse::<u8>().is_ok());
+        if !(words.is_empty() || is_frame || words.starts_with("at ")) {
+            self.0.push_back(line);
+            self.0.drain(..self.0.len().saturating_sub(LAST_LINES_SHOWN));
+        }
+    }
+}
+
+impl fmt::Display for LastWords {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.0.iter().try_for_each(|line| writeln!(f, "{line}"))
+    }
+}
 
 pub struct TestResult {
     name: String,
@@ -46,4 +72,18 @@ fn each_test_counts_once_and_the_slowest_comes_first() {
         "The slowest tests:\n  200 s  caulk-lab::faults long\n    1 s  caulk-lab::faults short\n\n\
          FAILED: caulk-lab::faults long\ntests: 1 passed, 1 failed"
     );
+}
+
+#[test]
+fn a_long_backtrace_does_not_push_out_the_cause() {
+    let mut words = LastWords::default();
+    (0..100).for_each(|number| words.note(format!("test {number} passed")));
+    words.note("Error: etcdserver: request timed out".into());
+    for frame in 0..100 {
+        words.note(format!("  {frame}: std::rt::lang_start"));
+        words.note("      at library/std/src/rt.rs:171:5".into());
+    }
+    let shown = words.to_string();
+    assert_eq!(shown.lines().count(), LAST_LINES_SHOWN);
+    assert!(shown.ends_with("test 99 passed\nError: etcdserver: request timed out\n"), "{shown}");
 }
