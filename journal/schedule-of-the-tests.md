@@ -79,3 +79,18 @@ No test's load, limit or timing changed, and the same tests run. The price is th
 Two guesses were wrong. The audit takes 2:55 and not 80 s, since the times that it prints leave out the checking of its records. So its half ends 1:26 after the other,
 and giving it a fifth of `bug-tests/` instead of a third should save about 40 s. And the first stage is still bound by the CPU, with the build of 0.3 and the lints
 running to its end. The long seeds leave 1:22 of idle time unused, so more of the simulator could move there. Neither change has been tried.
+
+## A drill that failed only in CI
+
+`a_page_at_an_old_revision_reads_little_of_the_log` failed in three runs of CI and in none by hand. CI shows only the end of its log, which held a backtrace of `xtask` and not the test's words.
+So **the cause is not known.** `xtask` now ends with the last lines of each failed stage, without backtraces.
+
+| Tried on the drill | Result |
+|---|---|
+| Up to nine copies on one core, 29 runs | All passed. Pages took up to 9 s, and read up to 11 MB of the 20 that are allowed. The first guess, that a starved read times out, was wrong |
+| 60 or 66% of the threads paused, in spells of 20 or 100 ms, 8 runs | All passed |
+| 80% paused, in spells of 300 ms, 4 runs | All failed: a write was refused or timed out |
+| The node stopped once for 2 to 8 s, 9 runs | Four failed with "no leader", none for a stop of under 3 s |
+
+So it fails if its one node is held up for some seconds, and in no other way that we could stage. It ran in the first wave of 24 tests, beside the heaviest. The two drills of old pages now
+run before that wave, by themselves, and every other drill counts as three tests. While a drill only lays its history, which is three quarters of its time, it sends a refused write again. Its workload and its limit are unchanged.
