@@ -1,7 +1,7 @@
 //! Lists of revoked certificates.
 //!
 //! The TLS library cannot read a list of version 1, which is what `openssl ca -gencrl` writes, and passes over one that
-//! it cannot match with an authority. So the lists are kept from it, and serial numbers are compared here, as etcd does.
+//! it cannot match with an authority. So the lists are kept from it, and serial numbers are compared here.
 //! Whatever is wrong with the file, the answer is a refusal: the file may be the very one that revokes the caller.
 
 use super::chain::Fields;
@@ -11,11 +11,11 @@ use anyhow::{Context as _, Result, ensure};
 use futures_util::future::{BoxFuture, FutureExt, MaybeDone, maybe_done};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, CertificateRevocationListDer};
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::path::PathBuf;
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::watch;
@@ -33,15 +33,40 @@ pub(super) struct Revocations {
 struct Lists {
     /// The file, and that of the authorities.
     read_from: Option<[Vec<u8>; 2]>,
-    serials: HashSet<Vec<u8>>,
+    /// By the name of the list's issuer.
+    serials: HashMap<String, HashSet<Vec<u8>>>,
     /// Whether a trusted authority has signed one of them.
     has_trusted: bool,
     /// The others, which may be from authorities below a trusted one. Only a caller's chain has their keys.
     others: Vec<Signed>,
-    /// The names on all of them.
-    issuers: HashSet<String>,
-    /// Those that an earlier reading had, and this one lacks. An authority that has been retired signs no caller's certificate.
+    /// The trusted authorities that have signed none.
+    unlisted: Vec<String>,
+    /// The issuers that an earlier reading had, and this one lacks. An authority that has been retired signs no caller's certificate.
     lost: HashSet<String>,
+    /// Why a caller that nobody has revoked was refused, if one was.
+    shut_out: OnceLock<String>,
+}
+
+/// What the lists are searched for.
+struct Caller {
+    serials: Vec<Vec<u8>>,
+    /// Of each certificate in the chain, unless one of them cannot be read.
+    issuers: Vec<String>,
+}
+
+impl Caller {
+    fn of(chain: &[CertificateDer]) -> Option<Caller> {
+        let serials = chain.iter().map(|it| Some(number(Fields::of(it)?.serial))).collect::<Option<_>>()?;
+        let issuers = chain.iter().map(|it| Some(parse(it)?.issuer().to_string())).collect::<Option<_>>();
+        Some(Caller { serials, issuers: issuers.unwrap_or_default() })
+    }
+
+    /// Each authority has its own numbers. But a list may have been signed in the place of an authority that has none.
+    fn is_in(&self, lists: &Lists) -> bool {
+        let has_own_list = self.issuers.first().is_some_and(|it| lists.serials.contains_key(it));
+        let mut lists = lists.serials.iter().filter(|(by, _)| !has_own_list || self.issuers.contains(by));
+        lists.any(|(_, revoked)| self.serials.iter().any(|serial| revoked.contains(serial)))
+    }
 }
 
 /// A list, or a certificate.
@@ -69,7 +94,15 @@ impl Revocations {
             if self.lists.borrow().read_from.as_ref() != Some(&read_from) {
                 let (mut lists, last) =
                     (self.parse(&read_from[0], authorities)?, self.lists.borrow().clone());
-                lists.lost = &(&last.issuers | &last.lost) - &lists.issuers;
+                let earlier = last.serials.keys().chain(&last.lost);
+                lists.lost = earlier.filter(|it| !lists.serials.contains_key(*it)).cloned().collect();
+                for authority in lists.unlisted.iter().filter(|_| lists.has_trusted) {
+                    tracing::warn!(
+                        "{} has no list from the trusted authority {authority:?}. Add one, even an empty one, before \
+                         that becomes the only authority, or none of its certificates will be accepted",
+                        self.path.display()
+                    );
+                }
                 self.lists.send_replace(Arc::new(Lists { read_from: Some(read_from), ..lists }));
             }
             Ok::<_, anyhow::Error>(())
@@ -80,7 +113,7 @@ impl Revocations {
     }
 
     pub fn failure(&self) -> Option<String> {
-        self.failure.lock().clone()
+        self.failure.lock().clone().or_else(|| self.lists.borrow().shut_out.get().cloned())
     }
 
     fn unusable(&self) -> String {
@@ -100,15 +133,16 @@ impl Revocations {
         }
         let authorities = super::certificates(authorities)?;
         let trusted = Vec::from_iter(authorities.iter().filter_map(|authority| parse(authority)));
-        let mut lists = Lists::default();
+        let (mut lists, mut unlisted) = (Lists::default(), Vec::from_iter(&trusted));
         for mut rest in encoded.iter().map(|list| &list[..]) {
             // Lists in DER may have been joined end to end.
             loop {
                 let list;
                 (rest, list) = x509_parser::parse_x509_crl(rest).ok().context("it is no such list")?;
-                lists.serials.extend(list.iter_revoked_certificates().map(|it| number(it.raw_serial())));
+                let serials = list.iter_revoked_certificates().map(|it| number(it.raw_serial()));
+                lists.serials.entry(list.issuer().to_string()).or_default().extend(serials);
                 let list = Signed::new(list.issuer(), &list.tbs_cert_list, &list.signature_value.data);
-                lists.issuers.insert(list.issuer.clone());
+                unlisted.retain(|authority| !has_signed(authority, &list));
                 if trusted.iter().any(|authority| has_signed(authority, &list)) {
                     lists.has_trusted = true;
                 } else {
@@ -122,7 +156,7 @@ impl Revocations {
                 }
             }
         }
-        Ok(lists)
+        Ok(Lists { unlisted: unlisted.iter().map(|it| it.subject().to_string()).collect(), ..lists })
     }
 
     /// Some list must be from an authority of the caller's. Where lists bear the name of one, it must have signed one of them.
@@ -161,13 +195,13 @@ impl Revocations {
         authorities: &[u8],
     ) -> Result<Box<dyn Stream>> {
         self.refresh(authorities)?;
-        let serials = chain.iter().map(|it| Some(number(Fields::of(it)?.serial))).collect::<Option<Vec<_>>>();
-        let serials = serials.context("a certificate in its chain is unreadable")?;
-        let is_listed = move |lists: &Arc<Lists>| serials.iter().any(|serial| lists.serials.contains(serial));
+        let caller = Caller::of(chain).context("a certificate in its chain is unreadable")?;
+        let is_listed = move |lists: &Arc<Lists>| caller.is_in(lists);
         let mut changes = self.lists.subscribe();
         let lists = changes.borrow().clone();
         ensure!(!is_listed(&lists), REVOKED);
-        self.check_issuers(&lists, chain).with_context(|| self.unusable())?;
+        let is_covered = self.check_issuers(&lists, chain).with_context(|| self.unusable());
+        is_covered.inspect_err(|error| _ = lists.shut_out.set(format!("{error:#}")))?;
         let revoked = async move { _ = changes.wait_for(is_listed).await };
         Ok(Box::new(UntilRevoked { stream, revoked: maybe_done(revoked.boxed()) }))
     }

@@ -302,6 +302,32 @@ async fn a_file_that_loses_a_whole_list_admits_nobody_of_that_authority() {
     }
 }
 
+/// H2720.
+#[tokio::test]
+async fn a_list_revokes_the_numbers_of_its_own_authority_and_of_those_that_have_none() {
+    let root = Authority::new("root", None);
+    let [first, second, listless] = ["first", "second", "listless"].map(|it| Authority::new(it, Some(&root)));
+    let node = Party::new(&root, &[&root], 1);
+    node.write("revoked", &[root.revoking(&[]), first.revoking(&[2]), second.revoking(&[])].concat());
+    for authority in [&first, &listless] {
+        assert_refused(&call(&Party::new(&root, &[authority], 2), &node).await[1], "has been revoked");
+    }
+    assert_eq!(call(&Party::new(&root, &[&second], 2), &node).await.map(|end| end.err()), [None, None]);
+}
+
+/// H2715.
+#[tokio::test]
+async fn a_file_that_shuts_a_good_caller_out_is_a_trouble_until_it_changes() {
+    let root = Authority::new("root", None);
+    let [node, caller] = [1, 2].map(|serial| Party::new(&root, &[&root], serial));
+    node.write("revoked", &Authority::new("retired", None).revoking(&[]));
+    assert_refused(&call(&caller, &node).await[1], "until the list of revoked ones");
+    assert!(node.tls.trouble().1.is_some_and(|it| it.contains("neither from a trusted authority")));
+    node.write("revoked", &root.revoking(&[]));
+    assert_eq!(call(&caller, &node).await.map(|end| end.err()), [None, None]);
+    assert_eq!(node.tls.trouble().1, None);
+}
+
 #[tokio::test]
 async fn a_list_may_come_from_an_authority_above_the_trusted_one() {
     let root = Authority::new("root", None);

@@ -1,6 +1,6 @@
 """Clients and monitoring have separate authorities, which both have issued a number 2. Monitoring's is revoked.
 
-What happens: the client is refused too.
+Without the fix: the client is refused too.
 What should: only the revoked certificate is.
 """
 

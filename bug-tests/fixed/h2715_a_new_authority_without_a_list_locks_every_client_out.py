@@ -1,6 +1,6 @@
 """A node has `--client-crl-file`. Its authority is replaced by the runbook's steps, and nobody adds a list from the new one.
 
-What happens: after the last step it takes no new client. Nothing warned of that, and `caulk_certificate_unusable` stays 0.
+Without the fix: after the last step it takes no new client. Nothing warned of that, and `caulk_certificate_unusable` stays 0.
 What should: clients get in, or the log warns beforehand, or the metric says so.
 """
 
