@@ -1,14 +1,14 @@
 # H2737: `import` dies with an etcd member that is cut off
 
-**Status: open.** A test of the operator's tools found it, at 9b13aa6d. No fix has been tried.
+**Status: fixed.** A test of the operator's tools found it, at 9b13aa6d.
 
 **How it shows.** The etcd member that `caulk import --follow` calls loses its peers for 30 s. The import exits with "request timed out", although it has the endpoints of the healthy majority, and the whole copy must be made again.
 If that member is killed or paused, it moves on. By reading, `export` fails alike.
 
-**What helps.** Run the import again.
+**Cause.** `Remote::connect` in `cli/src/migrate/remote.rs` looks only once for a member that answers reads. `retry` repeats on the same connection, and `connect_for_bulk` always dials in the same order.
 
-**Cause,** by reading. `Remote::connect` in `cli/src/migrate/remote.rs` looks only once for a member that answers reads. `retry` repeats on the same connection, and `connect_for_bulk` always dials in the same order.
+**Fix.** A call that has failed on one member for 5 s moves all calls to the next endpoint, and the watch follows. That is the same step by which the command first finds a member that answers. `export` shares it.
 
-**Lead.** Look for such a member again before each retry.
+**Cost.** The copy is verified again after each move, as after any broken connection. That is why a shorter failure, such as an election, causes none.
 
-**Test,** expected to fail: [`h2737_import_dies_with_an_etcd_member_that_is_cut_off`](../../bug-tests/open/h2737_import_dies_with_an_etcd_member_that_is_cut_off.py).
+**Tests.** [`h2737_import_dies_with_an_etcd_member_that_is_cut_off`](../../bug-tests/fixed/h2737_import_dies_with_an_etcd_member_that_is_cut_off.py).

@@ -6,7 +6,7 @@
 use super::mirror::{Mirror, Since};
 use super::pages::Pages;
 use super::progress::Progress;
-use super::remote::{CONCURRENCY, Life, Remote, every_key, explain, retry};
+use super::remote::{CONCURRENCY, Life, Remote, every_key, explain};
 use super::users::Users;
 use anyhow::{Context, Result, bail, ensure};
 use caulk_node::kv::{KeyValue, LeaseId, Revision, Store};
@@ -169,7 +169,8 @@ impl Target {
         };
         let write = async |batch: &[KeyValue]| {
             let txn = pb::TxnRequest { success: batch.iter().map(op).collect(), ..Default::default() };
-            let written = retry(async || self.etcd.kv().txn(txn.clone()).await).await.map_err(explain);
+            let written =
+                self.etcd.retry(async || self.etcd.kv().txn(txn.clone()).await).await.map_err(explain);
             written
                 .map(|_| batch.len())
                 .with_context(|| format!("etcd refuses the keys from {:?} on", batch[0].key))
@@ -188,11 +189,13 @@ impl Target {
             let (id, asked) = (lease.0, Instant::now());
             let grant = async || self.etcd.leases().lease_grant(pb::LeaseGrantRequest { ttl, id }).await;
             // It is left from an earlier attempt, or from before the move to caulk, and may be about to end.
-            if let Err(error) = retry(grant).await {
+            if let Err(error) = self.etcd.retry(grant).await {
                 ensure!(error.message().ends_with("lease already exists"), explain(error));
-                let _ = retry(async || self.etcd.leases().lease_revoke(pb::LeaseRevokeRequest { id }).await)
+                let _ = self
+                    .etcd
+                    .retry(async || self.etcd.leases().lease_revoke(pb::LeaseRevokeRequest { id }).await)
                     .await;
-                retry(grant).await.map_err(explain)?;
+                self.etcd.retry(grant).await.map_err(explain)?;
             }
             let period = Duration::from_secs(ttl.unsigned_abs()) / 3;
             self.renewals.borrow_mut().insert(lease, (asked + period, period));
@@ -208,10 +211,10 @@ impl Target {
 
     async fn revoke(&self, leases: &[LeaseId]) -> Result<()> {
         leases.iter().for_each(|lease| _ = self.renewals.borrow_mut().remove(lease));
-        let revoke = async |&LeaseId(id): &LeaseId| match retry(async || {
-            self.etcd.leases().lease_revoke(pb::LeaseRevokeRequest { id }).await
-        })
-        .await
+        let revoke = async |&LeaseId(id): &LeaseId| match self
+            .etcd
+            .retry(async || self.etcd.leases().lease_revoke(pb::LeaseRevokeRequest { id }).await)
+            .await
         {
             Err(error) if !error.message().ends_with("lease not found") => Err(explain(error)),
             _ => Ok(()),
@@ -253,7 +256,7 @@ impl Target {
             }
             Ok(tonic::Response::new(gone))
         };
-        let gone = retry(renew).await.map_err(explain).context("cannot keep the leases alive")?;
+        let gone = self.etcd.retry(renew).await.map_err(explain).context("cannot keep the leases alive")?;
         match gone.iter().find(|lease| self.renewals.borrow().contains_key(lease)) {
             Some(LeaseId(id)) => bail!("the lease {id:x} has ended in etcd, and its keys are gone"),
             None => Ok(()),

@@ -32,6 +32,8 @@ pub struct Mirror {
     /// Every change up to this one has been applied.
     revision: Revision,
     watch: Streaming<WatchResponse>,
+    /// The [`Remote::connection`] when the watch was asked for. On a member that has been left, it may stay silent.
+    watched_over: u64,
     /// The [`Remote::connection`] over which the copy was verified, unless the watch has broken since.
     verified_over: Option<u64>,
     /// The last revision that put a key, or deleted one that had no lease.
@@ -73,6 +75,7 @@ impl Mirror {
             "its revision, {}, is too high to go on from",
             revision.0
         );
+        let watched_over = source.connection();
         let watch = source.watch(Revision(revision.0 + 1)).await?;
         let (store, put_on, deleted_from, lasts_until) = Default::default();
         let mut mirror = Mirror {
@@ -80,6 +83,7 @@ impl Mirror {
             store,
             revision,
             watch,
+            watched_over,
             verified_over,
             last_write: revision,
             put_on,
@@ -120,7 +124,7 @@ impl Mirror {
         while !self.is_unbroken() {
             self.verified_over = Some(self.source.connection());
             // The old one may hold news of another history that has yet to be read.
-            self.watch = self.source.watch(Revision(self.revision.0 + 1)).await?;
+            self.watch_again().await?;
             self.catch_up().await?;
             self.look_up_again(self.store.lease_ttls().map(|it| it.0).collect()).await?;
             self.verify_keys(false).await?;
@@ -269,6 +273,9 @@ impl Mirror {
     async fn advance_to(&mut self, target: Revision) -> Result<()> {
         let mut heard = Instant::now();
         while self.revision < target {
+            if self.watched_over != self.source.connection() {
+                self.watch_again().await?;
+            }
             let message =
                 tokio::time::timeout(PATIENCE.saturating_sub(heard.elapsed()), self.watch.message()).await;
             match message.ok().filter(|_| heard.elapsed() < PATIENCE).context("the watch brings no news")? {
@@ -285,10 +292,16 @@ impl Mirror {
                 Ok(None) | Err(_) => {
                     self.verified_over = None;
                     remote::pause().await;
-                    self.watch = self.source.watch(Revision(self.revision.0 + 1)).await?;
+                    self.watch_again().await?;
                 }
             }
         }
+        Ok(())
+    }
+
+    async fn watch_again(&mut self) -> Result<()> {
+        self.watched_over = self.source.connection();
+        self.watch = self.source.watch(Revision(self.revision.0 + 1)).await?;
         Ok(())
     }
 

@@ -10,6 +10,7 @@ use caulk_server::proto::etcdserverpb::{
     watch_client::WatchClient,
 };
 use futures_util::{Stream, StreamExt, stream};
+use parking_lot::Mutex;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -20,6 +21,8 @@ use tonic::{Code, Response, Status, Streaming};
 pub const CONCURRENCY: usize = 256;
 /// How long a cluster may be unavailable before we give up.
 pub const PATIENCE: Duration = Duration::from_secs(30);
+/// Longer than an election, since a copy must be verified again after each move.
+const PATIENCE_WITH_A_MEMBER: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const MOST_LISTINGS: usize = 16;
 
@@ -34,8 +37,15 @@ pub struct Life {
 
 #[derive(Clone)]
 pub struct Remote {
-    session: Session,
+    place: Arc<Mutex<Place>>,
     dials: Arc<AtomicU64>,
+}
+
+/// The first of the endpoints that takes connections is the one in use.
+struct Place {
+    dial: DialArgs,
+    session: Session,
+    moves: u64,
 }
 
 impl Remote {
@@ -46,18 +56,59 @@ impl Remote {
         if !roll.is_nameless() {
             roll.pin(&mut dial, &[])?;
         }
-        let mut session = connect_for_bulk(&dial, Arc::clone(&dials)).await?;
-        // A member that is cut off from its peers takes connections too.
-        for _ in 1..dial.endpoints.len() {
-            let read =
-                tokio::time::timeout(PATIENCE, KvClient::new(session.clone()).range(least_read())).await;
+        let (session, endpoints) = (connect_for_bulk(&dial, Arc::clone(&dials)).await?, dial.endpoints.len());
+        let remote = Remote { place: Arc::new(Mutex::new(Place { dial, session, moves: 0 })), dials };
+        for _ in 1..endpoints {
+            let moves = remote.place.lock().moves;
+            let read = tokio::time::timeout(PATIENCE, remote.kv().range(least_read())).await;
             if read.is_ok_and(|read| !read.is_err_and(|error| error.code() == Code::Unavailable)) {
                 break;
             }
-            dial.endpoints.rotate_left(1);
-            session = connect_for_bulk(&dial, Arc::clone(&dials)).await?;
+            remote.move_on(moves).await;
         }
-        Ok(Remote { session, dials })
+        Ok(remote)
+    }
+
+    /// Leaves a member that takes connections but cannot serve, as when it is cut off from its peers. Of the many calls that
+    /// find that out, only the first moves: each says how many `moves` there had been when it began.
+    async fn move_on(&self, moves: u64) {
+        let mut dial = {
+            let mut place = self.place.lock();
+            if place.moves != moves || place.dial.endpoints.len() == 1 {
+                return;
+            }
+            place.moves += 1;
+            place.dial.clone()
+        };
+        dial.endpoints.rotate_left(1);
+        if let Ok(session) = connect_for_bulk(&dial, Arc::clone(&self.dials)).await {
+            let mut place = self.place.lock();
+            *place = Place { dial, session, moves: place.moves + 1 };
+            // Some call may have noted the connection since the dial, and have gone to the old member.
+            self.dials.fetch_add(1, Relaxed);
+        }
+    }
+
+    /// Only for calls that do no harm if they are carried out twice.
+    pub async fn retry<T>(&self, call: impl AsyncFn() -> Result<Response<T>, Status>) -> Result<T, Status> {
+        let began = Instant::now();
+        let mut here_since = began;
+        loop {
+            let late = |_| Err(Status::deadline_exceeded(format!("no answer within {PATIENCE:?}")));
+            let moves = self.place.lock().moves;
+            match tokio::time::timeout(PATIENCE, call()).await.unwrap_or_else(late) {
+                Err(error) if is_passing(&error) && began.elapsed() < PATIENCE => pause().await,
+                result => return result.map(Response::into_inner),
+            }
+            if here_since.elapsed() >= PATIENCE_WITH_A_MEMBER {
+                self.move_on(moves).await;
+                here_since = Instant::now();
+            }
+        }
+    }
+
+    fn session(&self) -> Session {
+        self.place.lock().session.clone()
     }
 
     /// A number that changes before any answer comes over a new connection.
@@ -66,19 +117,19 @@ impl Remote {
     }
 
     pub fn kv(&self) -> KvClient<Session> {
-        KvClient::new(self.session.clone()).max_decoding_message_size(usize::MAX)
+        KvClient::new(self.session()).max_decoding_message_size(usize::MAX)
     }
 
     pub fn auth(&self) -> AuthClient<Session> {
-        AuthClient::new(self.session.clone()).max_decoding_message_size(usize::MAX)
+        AuthClient::new(self.session()).max_decoding_message_size(usize::MAX)
     }
 
     pub fn leases(&self) -> LeaseClient<Session> {
-        LeaseClient::new(self.session.clone()).max_decoding_message_size(usize::MAX)
+        LeaseClient::new(self.session()).max_decoding_message_size(usize::MAX)
     }
 
     pub async fn range(&self, request: pb::RangeRequest) -> Result<pb::RangeResponse, Status> {
-        retry(async || self.kv().range(request.clone()).await).await
+        self.retry(async || self.kv().range(request.clone()).await).await
     }
 
     pub async fn revision(&self) -> Result<Revision> {
@@ -99,7 +150,9 @@ impl Remote {
 
     pub async fn lease_ids(&self) -> Result<Vec<LeaseId>> {
         let list = async || {
-            retry(async || self.leases().lease_leases(pb::LeaseLeasesRequest {}).await).await.map_err(explain)
+            self.retry(async || self.leases().lease_leases(pb::LeaseLeasesRequest {}).await)
+                .await
+                .map_err(explain)
         };
         list_from_a_current_member(async || Ok(self.current_header().await?.member_id), list).await
     }
@@ -111,8 +164,10 @@ impl Remote {
     ) -> impl Stream<Item = Result<(LeaseId, Life)>> {
         let ask = async |lease: LeaseId| {
             let (request, asked) = (pb::LeaseTimeToLiveRequest { id: lease.0, keys: false }, Instant::now());
-            let answer =
-                retry(async || self.leases().lease_time_to_live(request).await).await.map_err(explain)?;
+            let answer = self
+                .retry(async || self.leases().lease_time_to_live(request).await)
+                .await
+                .map_err(explain)?;
             // What is left may have been rounded up.
             let left = Duration::from_secs((answer.ttl.clamp(1, u32::MAX.into()) - 1).unsigned_abs());
             Ok((lease, Life { granted_ttl: answer.granted_ttl, lasts_until: asked + left }))
@@ -127,10 +182,10 @@ impl Remote {
         let request =
             pb::WatchRequest { request_union: Some(pb::watch_request::RequestUnion::CreateRequest(create)) };
         let watch = async || {
-            let mut client = WatchClient::new(self.session.clone()).max_decoding_message_size(usize::MAX);
+            let mut client = WatchClient::new(self.session()).max_decoding_message_size(usize::MAX);
             client.watch(stream::iter([request.clone()]).chain(stream::pending())).await
         };
-        retry(watch).await.map_err(explain)
+        self.retry(watch).await.map_err(explain)
     }
 }
 
@@ -158,18 +213,6 @@ async fn list_from_a_current_member(
 /// etcd takes no empty key, and no key comes before a single zero byte.
 pub fn every_key() -> Keys {
     Keys { key: vec![0].into(), end: vec![0].into() }
-}
-
-/// Only for calls that do no harm if they are carried out twice.
-pub async fn retry<T>(call: impl AsyncFn() -> Result<Response<T>, Status>) -> Result<T, Status> {
-    let began = Instant::now();
-    loop {
-        let late = |_| Err(Status::deadline_exceeded(format!("no answer within {PATIENCE:?}")));
-        match tokio::time::timeout(PATIENCE, call()).await.unwrap_or_else(late) {
-            Err(error) if is_passing(&error) && began.elapsed() < PATIENCE => pause().await,
-            result => return result.map(Response::into_inner),
-        }
-    }
 }
 
 fn least_read() -> pb::RangeRequest {

@@ -3,7 +3,7 @@
 //! Authentication stays on if it was on, so that a move never opens the keys to everyone. The one password that is
 //! known, that of `--user`, is kept, so that there is someone who can set the others.
 
-use super::remote::{Remote, explain, retry};
+use super::remote::{Remote, explain};
 use anyhow::{Context, Result};
 use caulk_node::kv::{AuthUpdate, Name, PasswordHash, Permission, Store};
 use caulk_server::dial::Login;
@@ -31,10 +31,10 @@ impl Users {
     }
 
     async fn read_roles(&mut self, etcd: &Remote) -> Result<()> {
-        let listed = retry(async || etcd.auth().role_list(pb::AuthRoleListRequest {}).await).await;
+        let listed = etcd.retry(async || etcd.auth().role_list(pb::AuthRoleListRequest {}).await).await;
         for role in listed.map_err(explain)?.roles {
             let get = async || etcd.auth().role_get(pb::AuthRoleGetRequest { role: role.clone() }).await;
-            let listed = retry(get).await.map_err(explain)?.perm.into_iter();
+            let listed = etcd.retry(get).await.map_err(explain)?.perm.into_iter();
             let listed = listed.map(Permission::try_from).collect::<Result<Vec<_>, _>>().map_err(explain)?;
             let (updates, warning) = AuthUpdate::for_role_of_etcd(role.into(), listed);
             self.updates.extend(updates);
@@ -44,14 +44,14 @@ impl Users {
     }
 
     async fn read_users(&mut self, etcd: &Remote) -> Result<()> {
-        let listed = retry(async || etcd.auth().user_list(pb::AuthUserListRequest {}).await).await;
+        let listed = etcd.retry(async || etcd.auth().user_list(pb::AuthUserListRequest {}).await).await;
         self.names = listed.map_err(explain)?.users;
         for name in &self.names {
             let user = Name::from(name.as_str());
             self.updates
                 .push(AuthUpdate::AddUser { user: user.clone(), password: Some(PasswordHash::default()) });
             let get = async || etcd.auth().user_get(pb::AuthUserGetRequest { name: name.clone() }).await;
-            for role in retry(get).await.map_err(explain)?.roles {
+            for role in etcd.retry(get).await.map_err(explain)?.roles {
                 self.updates.push(AuthUpdate::GrantRole { user: user.clone(), role: role.into() });
             }
         }
@@ -59,12 +59,13 @@ impl Users {
     }
 
     async fn read_status(&mut self, etcd: &Remote) -> Result<()> {
-        let enabled = match retry(async || etcd.auth().auth_status(pb::AuthStatusRequest {}).await).await {
+        let enabled = match etcd.retry(async || etcd.auth().auth_status(pb::AuthStatusRequest {}).await).await
+        {
             Ok(status) => status.enabled,
             // Before 3.5, etcd tells only by how it refuses a user who cannot exist.
             Err(error) if error.code() == Code::Unimplemented => {
                 let nobody = async || etcd.auth().authenticate(pb::AuthenticateRequest::default()).await;
-                !retry(nobody).await.is_err_and(|error| error.message().ends_with("is not enabled"))
+                !etcd.retry(nobody).await.is_err_and(|error| error.message().ends_with("is not enabled"))
             }
             Err(error) => return Err(explain(error)),
         };
