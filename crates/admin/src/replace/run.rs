@@ -235,8 +235,15 @@ impl<D: Driver, C: MemberCalls<D::Endpoint>> Run<'_, D, C> {
         tell: impl FnOnce(&News),
     ) -> Result<Round> {
         let Options { old: wanted, new: address, allow_shared_machine, .. } = self.options;
-        // A plan mistypes no name, and wants its new member even if a person has removed the old one.
-        let was_gone = self.options.newcomer == Newcomer::Planned && !self.has_seen_old;
+        // A plan mistypes no name, and wants its new member even if a person has removed the old one. A person may say the same
+        // of a cluster that is a voter short, as after a `caulk recover` that dropped an earlier run's learner.
+        let is_short = members.iter().filter(|member| !member.is_learner).count().is_multiple_of(2);
+        let was_gone = !self.has_seen_old
+            && match self.options.newcomer {
+                Newcomer::Planned => true,
+                Newcomer::Adopted => is_short,
+                Newcomer::Unknown => false,
+            };
         let status = self.driver.status(&self.endpoints[0], STATUS_TIMEOUT).await.unwrap_or_default();
         if old.is_none() && !was_gone {
             ensure!(
@@ -244,7 +251,9 @@ impl<D: Driver, C: MemberCalls<D::Endpoint>> Run<'_, D, C> {
                 "{wanted} is a keeper, which has nothing to copy; nothing was changed. Run `caulk keeper remove`, and then \
                  `caulk keeper add`"
             );
-            bail!("there is no member {wanted}; nothing was changed");
+            let advice =
+                ". If an earlier run has removed it, run this again with --adopt to add the new member";
+            bail!("there is no member {wanted}; nothing was changed{}", if is_short { advice } else { "" });
         }
         let keepers = status.keepers.iter().map(|it| &*it.address);
         let everyone = Vec::from_iter(members.iter().map(|it| &*it.address).chain(keepers));

@@ -25,7 +25,8 @@ pub struct Replace {
     /// How long to wait for anything to happen, such as for the new machine to be started
     #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "10m")]
     timeout: Duration,
-    /// Go on with a learner at that URL that this run is not known to have added, and that does not have the old member's name
+    /// Go on with a learner at that URL that this run is not known to have added, and that does not have the old member's name.
+    /// If an earlier run has removed the old member and its learner is gone, add that again
     // Off because nothing shows whose place such a learner is to take. If two runs adopt the same one, two members go.
     #[arg(long)]
     adopt: bool,
