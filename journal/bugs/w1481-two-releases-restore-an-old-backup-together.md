@@ -9,6 +9,6 @@ release begins at version 3 and leaves them out. So the members began with diffe
 
 **Fix.** A member that raises the backup's version adds that to the digest which it offers. So the two releases wait for each other, and say why.
 
-**What is left.** A member that is upgraded after it has agreed, and before it has unpacked, is not stopped by this.
+A member that is upgraded after it has agreed, and before it has unpacked, was [W3130](w3130-a-member-is-upgraded-in-the-middle-of-a-restore.md).
 
 **Test.** [`w1481_two_releases_restore_an_old_backup_together`](../../bug-tests/fixed/w1481_two_releases_restore_an_old_backup_together.py).

@@ -316,10 +316,7 @@ impl Restoring {
         // A member that could not go through with it offers no share, so that it can simply be restored again.
         let is_ready = is_quiet && self.is_prepared.load(Ordering::SeqCst);
         let note = self.note.lock().clone()?;
-        let flags = note.flags();
-        // An older release would begin at the backup's own version, and so with another state.
-        let raised_to = self.is_raised.load(Ordering::SeqCst).then_some(self.config.versions.oldest.0);
-        let digest = note.digest.into_iter().chain(raised_to).collect();
+        let (flags, digest) = (note.flags(), self.digest(&note));
         let recipe = Recipe { digest, flags, members: self.config.initial_cluster.clone() };
         let clock = micros(SystemTime::now());
         Some(Offer(match (note.agreement, note.share) {
@@ -327,6 +324,12 @@ impl Restoring {
             (None, Some(share)) if is_ready => Standing::Open(recipe, share, clock),
             (None, _) => Standing::NotReady,
         }))
+    }
+
+    /// Of the state that this program makes of the backup. An older release would begin at the backup's own version.
+    fn digest(&self, note: &Note) -> Vec<u8> {
+        let raised_to = self.is_raised.load(Ordering::SeqCst).then_some(self.config.versions.oldest.0);
+        note.digest.iter().copied().chain(raised_to).collect()
     }
 
     /// The revision that the members' clocks must be above, unless the operator has given a number instead.
@@ -342,6 +345,11 @@ impl Restoring {
 
     /// Blocks on the disk. It can be interrupted at any point, and repeated.
     pub fn unpack(&self, agreement: Agreement, Backup { store, version, .. }: Backup) -> Result<()> {
+        ensure!(
+            agreement.shares.len() <= 1 || agreement.recipe.digest == self.digest(&self.note()?),
+            "the members agreed to begin under another release, which makes another state of this backup. Start this one \
+             with that release until it has unpacked the backup, or restore every member again with this release"
+        );
         self.cluster_id.store(agreement.cluster().public(), Ordering::SeqCst);
         let note = self.amend(|note| {
             note.agreement = Some(agreement.clone());
