@@ -139,6 +139,9 @@ fn parse() -> Result<Command> {
         let line = CommandLine::gather(fleet::member::with_flags_of_lock(flags)?, &environment)?;
         words.extend(line.words.into_iter().map(OsString::from));
         warnings.extend(line.warnings);
+    } else {
+        let mut own = environment.iter().filter(|(name, _)| name.starts_with("CAULK_"));
+        own.try_for_each(|(name, value)| caulk_server::check_for_stray_characters(name, value))?;
     }
     let mut command = Command::try_parse_from(words).unwrap_or_else(|error| {
         if error.use_stderr() {

@@ -51,4 +51,7 @@ pub use host::process;
 pub use net::Stream;
 pub use restore::{RestoreArgs, Restored, check_restored, load_etcds_snapshot, restore};
 pub use serve::{open_data_dir, open_memo, serve};
-pub use settings::{CommandLine, Environment, ServeArgs, Url, draw_secret, misspelt_variables, units};
+pub use settings::{
+    CommandLine, Environment, ServeArgs, Url, check_for_stray_characters, draw_secret, misspelt_variables,
+    units,
+};

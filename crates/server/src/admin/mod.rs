@@ -48,12 +48,23 @@ type Refusal = (StatusCode, String);
 /// Whoever holds a connection may make these requests, or is told this.
 pub(crate) type AdminAccess = Result<(), &'static str>;
 
-/// Whether the caller knows the secret that an operator has put in `run_dir`, where only the node's own user can.
-pub(crate) fn shows_secret<B>(request: &Request<B>, run_dir: &RunDir) -> bool {
-    let Some(shown) = request.headers().get(SECRET_HEADER) else { return false };
-    let secret = run_dir.secret(SECRET_FILE).filter(|secret| secret.len() >= MIN_SECRET_BYTES);
+/// Whether the caller knows the secret that an operator has put in `run_dir`, where only the node's own user can. If it shows one
+/// that is not taken, the error says why. That is for the node's log, and not for the caller.
+pub(crate) fn shows_secret<B>(request: &Request<B>, run_dir: &RunDir) -> anyhow::Result<bool> {
+    let Some(shown) = request.headers().get(SECRET_HEADER) else { return Ok(false) };
+    let secret = run_dir.secret(SECRET_FILE).with_context(|| format!("cannot use {SECRET_FILE}"))?;
+    ensure!(secret.len() >= MIN_SECRET_BYTES, "{SECRET_FILE} has fewer than {MIN_SECRET_BYTES} bytes");
     // Hashes are compared, so that the time taken says nothing.
-    secret.is_some_and(|secret| Sha256::digest(shown) == Sha256::digest(secret_header(&secret)))
+    let [shown, own] =
+        [shown.to_str()?, &secret_header(&secret)].map(|it| Sha256::digest(without_line_end(it)));
+    ensure!(shown == own, "it is not the one in {SECRET_FILE}");
+    Ok(true)
+}
+
+/// An editor or `echo` may have ended one copy of a secret with a line break. `digits` are hexadecimal.
+fn without_line_end(digits: &str) -> &str {
+    let digits = digits.strip_suffix("0a").unwrap_or(digits);
+    digits.strip_suffix("0d").unwrap_or(digits)
 }
 
 /// For a connection that has [`AdminAccess`]. Once authentication has been on, the address that a caller comes from no
@@ -188,5 +199,31 @@ fn an_error_does_not_swell_with_the_string_that_it_quotes() {
         let body = format!(r#"{{"Remember":"{}"}}"#, unit.repeat(200_000));
         let error = parse::<caulk_node::RecoverStep>(body.as_bytes()).unwrap_err();
         assert!(error.len() < body.len() + 100, "{unit:?}");
+    }
+}
+
+/// W2741.
+#[test]
+fn a_secret_is_taken_whatever_ends_its_line_and_a_refusal_says_why() {
+    use std::os::unix::fs::PermissionsExt;
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("run");
+    let run_dir = RunDir::open(Some(&path)).unwrap();
+    let verdict = |own: &str, mode, shown: &str| {
+        std::fs::write(path.join(SECRET_FILE), own).unwrap();
+        std::fs::set_permissions(path.join(SECRET_FILE), PermissionsExt::from_mode(mode)).unwrap();
+        let request = Request::builder().header(SECRET_HEADER, secret_header(shown.as_bytes()));
+        shows_secret(&request.body(()).unwrap(), &run_dir).map_err(|error| format!("{error:#}"))
+    };
+    let secret = "sixteen bytes or more";
+    for (own, shown) in [("", ""), ("\n", ""), ("", "\r\n"), ("\r\n", "\n")] {
+        assert_eq!(verdict(&format!("{secret}{own}"), 0o600, &format!("{secret}{shown}")), Ok(true));
+    }
+    for (own, mode, shown, why) in [
+        (secret, 0o644, secret, "mode 600"),
+        ("short", 0o600, "short", "fewer than"),
+        (secret, 0o600, "", "not the one"),
+    ] {
+        assert!(verdict(own, mode, shown).is_err_and(|it| it.contains(why)), "{why}");
     }
 }

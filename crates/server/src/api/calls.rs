@@ -1,7 +1,8 @@
 //! Every call that the port answers: its gRPC name, its paths on the JSON gateway, and its function.
 
 use super::services::audited::{
-    ALARM, DELETION, LOGIN, NEW_PASSWORD, NEW_USER, TRANSACTION, audited, in_full,
+    ALARM, DELETION, LOGIN, NEW_ADDRESS, NEW_KEEPER, NEW_MEMBER, NEW_PASSWORD, NEW_USER, TRANSACTION,
+    audited, in_full,
 };
 use super::services::{
     auth, changes, cluster, election, health, keepers, kv, lease, log, maintenance, members, outline,
@@ -36,9 +37,9 @@ pub fn all() -> Vec<Call> {
         Call::unary("v3electionpb.Election/Resign", &["election/resign"], election::resign),
 
         Call::unary("etcdserverpb.Cluster/MemberList", &["cluster/member/list"], members::list),
-        Call::unary("etcdserverpb.Cluster/MemberAdd", &["cluster/member/add"], audited("MemberAdd", in_full(), members::add)).blocking(),
+        Call::unary("etcdserverpb.Cluster/MemberAdd", &["cluster/member/add"], audited("MemberAdd", NEW_MEMBER, members::add)).blocking(),
         Call::unary("etcdserverpb.Cluster/MemberRemove", &["cluster/member/remove"], audited("MemberRemove", in_full(), members::remove)).blocking(),
-        Call::unary("etcdserverpb.Cluster/MemberUpdate", &["cluster/member/update"], audited("MemberUpdate", in_full(), members::update)),
+        Call::unary("etcdserverpb.Cluster/MemberUpdate", &["cluster/member/update"], audited("MemberUpdate", NEW_ADDRESS, members::update)),
         Call::unary("etcdserverpb.Cluster/MemberPromote", &["cluster/member/promote"], audited("MemberPromote", in_full(), members::promote)).blocking(),
 
         Call::unary("etcdserverpb.Maintenance/Status", &["maintenance/status"], cluster::status),
@@ -78,7 +79,7 @@ pub fn all() -> Vec<Call> {
 
         Call::read("caulk.v1.Backup/Changes", &["backup/changes"], changes::changes),
 
-        Call::unary("caulk.v1.Keepers/Add", &["keeper/add"], audited("KeeperAdd", in_full(), keepers::add)).blocking(),
+        Call::unary("caulk.v1.Keepers/Add", &["keeper/add"], audited("KeeperAdd", NEW_KEEPER, keepers::add)).blocking(),
         Call::unary("caulk.v1.Keepers/Remove", &["keeper/remove"], audited("KeeperRemove", in_full(), keepers::remove)).blocking(),
 
         Call::unary("caulk.v1.Upgrade/Finalize", &["upgrade/finalize"], audited("Finalize", in_full(), upgrade::finalize)).blocking(),

@@ -509,8 +509,8 @@ impl Listener {
         } else if let Err(reason) = connection.admin_access {
             self.reject(client, StatusCode::FORBIDDEN, reason)
         } else {
-            let is_proven = connection.service.has_administrators_certificate()
-                || self.run_dir.as_ref().is_some_and(|run_dir| admin::shows_secret(&request, run_dir));
+            let is_proven =
+                connection.service.has_administrators_certificate() || self.shows_secret(client, &request);
             let mut entry = connection.service.0.backend.audit("Admin", brief(format_args!("{path:?}")));
             let answer = Box::pin(admin::answer(
                 &self.handle,
@@ -524,6 +524,14 @@ impl Listener {
             entry.end(if is_taken { Ending::Done } else { Ending::Failed }, String::new());
             answer.map(|body| client.carry(body).into())
         }
+    }
+
+    fn shows_secret<B>(&self, client: &Client, request: &Request<B>) -> bool {
+        let shows = self.run_dir.as_ref().map_or(Ok(false), |run_dir| admin::shows_secret(request, run_dir));
+        let log = |why: &anyhow::Error| {
+            self.handle.refusals().log("secret", format_args!("refused the secret of {client}: {why:#}"));
+        };
+        shows.inspect_err(log).unwrap_or(false)
     }
 
     fn reject(&self, client: &Arc<Client>, status: StatusCode, rule: &'static str) -> Response<Body> {

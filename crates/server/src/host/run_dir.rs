@@ -139,10 +139,12 @@ impl RunDir {
     }
 
     /// The bytes of a file that only this user can read.
-    pub fn secret(&self, name: &str) -> Option<Vec<u8>> {
-        let (file, mut bytes) = (PrivateDir::open(&self.path).ok()?.read(name).ok()?, Vec::new());
-        (file.metadata().ok()?.mode() & 0o077 == 0).then_some(())?;
-        file.take(1 << 16).read_to_end(&mut bytes).ok().map(|_| bytes)
+    pub fn secret(&self, name: &str) -> io::Result<Vec<u8>> {
+        let (file, mut bytes) = (PrivateDir::open(&self.path)?.read(name)?, Vec::new());
+        if file.metadata()?.mode() & 0o077 != 0 {
+            return Err(io::Error::other("other users may read or write it. Give it the mode 600"));
+        }
+        file.take(1 << 16).read_to_end(&mut bytes).map(|_| bytes)
     }
 
     /// Opens a file, making it, and the folder too, if need be.

@@ -17,7 +17,7 @@ pub use auth::AuthArgs;
 pub(crate) use compaction::{AutoCompaction, Retention};
 pub(crate) use init_if_blank::InitIfBlank;
 pub(crate) use record::{Learnt, Record};
-pub use sources::{CommandLine, Environment, misspelt_variables};
+pub use sources::{CommandLine, Environment, check_for_stray_characters, misspelt_variables};
 pub use url::Url;
 
 use anyhow::{Context, Result, ensure};

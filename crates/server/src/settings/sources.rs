@@ -69,10 +69,7 @@ impl CommandLine {
             match etcd_flags::find(&flag).map_or(Treatment::Honoured, |flag| flag.treatment) {
                 Treatment::Honoured => {
                     let value = flags.tidy(&flag, value);
-                    ensure!(
-                        !value.contains(['\r', '\n']),
-                        "{spelling} has a line break in it, as from a file that was saved on Windows"
-                    );
+                    check_for_stray_characters(&spelling, &value)?;
                     line.words.push(format!("--{flag}={value}"));
                 }
                 Treatment::Ignored(reason) if warned.insert(flag) => {
@@ -199,6 +196,14 @@ impl Flags {
         };
         environment.iter().filter_map(setting).collect()
     }
+}
+
+/// An editor adds these unseen, and they would pass for a part of a path or a password. The error never quotes the value.
+pub fn check_for_stray_characters(name: &str, value: &str) -> Result<()> {
+    for (stray, what) in [(&['\r', '\n'][..], "a line break"), (&['\u{feff}'], "a byte-order mark")] {
+        ensure!(!value.contains(stray), "{name} has {what} in it, as from a file that was saved on Windows");
+    }
+    Ok(())
 }
 
 /// A warning for each `CAULK_*` variable that no command of `program` reads.

@@ -218,7 +218,8 @@ pub enum RecoverError {
     /// Authentication has been on, and the caller has not shown that it is an administrator.
     #[error(
         "authentication is on, or has been, or a member has lost the files that would say. So this needs https and a \
-         certificate named in --admin-cert-allowed-cn, or else an --admin-secret-file that is the same as `admin-secret` in the node's --run-dir"
+         certificate named in --admin-cert-allowed-cn, or else an --admin-secret-file that is the same as `admin-secret` in the node's --run-dir. \
+         A node logs why it refuses a secret"
     )]
     Guarded,
     /// The node was started with `--keeper`.

@@ -2,7 +2,9 @@
 
 use super::tokens::{digest, fingerprint};
 use super::{Answer, Backend};
+use crate::Url;
 use crate::audit::{Ending, Entry, brief};
+use crate::proto::caulk::{AddKeeperRequest, AddKeeperResponse};
 use crate::proto::etcdserverpb::{self as pb, alarm_request::AlarmAction, request_op::Request};
 use caulk_node::kv::Credential;
 use futures_util::FutureExt;
@@ -64,16 +66,26 @@ fn silence<A>(_: &A) -> String {
 
 /// For a request that can hold no secret.
 pub fn in_full<Q: Debug, A>() -> Words<Q, A> {
-    let fields = |request: &Q| {
-        let all = brief(format_args!("{request:?}"));
-        Some(
-            all.split_once(" { ")
-                .map_or("", |(_, fields)| fields.strip_suffix(" }").unwrap_or(fields))
-                .into(),
-        )
-    };
     Words(fields, silence)
 }
+
+fn fields(request: &impl Debug) -> Option<String> {
+    let all = brief(format_args!("{request:?}"));
+    Some(all.split_once(" { ").map_or("", |(_, fields)| fields.strip_suffix(" }").unwrap_or(fields)).into())
+}
+
+/// Only what passes for a peer's URL is quoted. Anything else may have a password in it.
+fn urls(given: &[String]) -> Vec<String> {
+    let quoted = |url: &String| if url.parse::<Url>().is_ok() { url.clone() } else { "(invalid)".into() };
+    given.iter().map(quoted).collect()
+}
+
+pub const NEW_MEMBER: Words<pb::MemberAddRequest, pb::MemberAddResponse> =
+    Words(|it| fields(&pb::MemberAddRequest { peer_ur_ls: urls(&it.peer_ur_ls), ..*it }), silence);
+pub const NEW_ADDRESS: Words<pb::MemberUpdateRequest, pb::MemberUpdateResponse> =
+    Words(|it| fields(&pb::MemberUpdateRequest { peer_ur_ls: urls(&it.peer_ur_ls), ..*it }), silence);
+pub const NEW_KEEPER: Words<AddKeeperRequest, AddKeeperResponse> =
+    Words(|it| fields(&AddKeeperRequest { name: it.name.clone(), peer_urls: urls(&it.peer_urls) }), silence);
 
 fn name(name: &str) -> Option<String> {
     Some(brief(format_args!("name: {name:?}")))
