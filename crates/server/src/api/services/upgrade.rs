@@ -9,17 +9,19 @@ use tonic::Status;
 
 /// `caulk finalize` gives up after 30 s.
 const LONGEST_WAIT: Duration = Duration::from_secs(15);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 pub async fn finalize(backend: Arc<Backend>, request: pb::FinalizeRequest) -> Answer<pb::FinalizeResponse> {
     backend.require_administrator().await?;
     let version = u8::try_from(request.version).ok().map(Version).filter(|&it| it >= Version::FIRST);
     let version = version.ok_or_else(|| Status::invalid_argument("caulk: there is no such version"))?;
     let request = Request::ChangeMembers(Change::Finalize(version));
+    let had_backstop = backend.handle.status().await.has_backstop() == Some(true);
     match backend.ask(request).await {
         Ok(Reply::Members(configuration)) => {
-            // R5: a blackout that dropped the new version from every disk would go unreported, with the writes after it.
             if version >= Version::FIFTH {
-                tokio::time::sleep((backend.handle.0.fsync_window * 9 / 8).min(LONGEST_WAIT)).await;
+                _ = tokio::time::timeout(LONGEST_WAIT, until_a_blackout_is_safe(&backend, had_backstop))
+                    .await;
             }
             Ok(pb::FinalizeResponse { version: configuration.version().0.into() })
         }
@@ -30,6 +32,19 @@ pub async fn finalize(backend: Arc<Backend>, request: pb::FinalizeRequest) -> An
             names(those, &backend.handle.status().await)
         ))),
         Err(error) => Err(errors::status(error)),
+    }
+}
+
+/// R5: a blackout that dropped the new version from every disk would go unreported, with the writes after it. R16: a backstop
+/// is no proof until its directory is on record, and that has aged too.
+async fn until_a_blackout_is_safe(backend: &Backend, had_backstop: bool) {
+    let age = || tokio::time::sleep(backend.handle.0.fsync_window * 9 / 8);
+    age().await;
+    if had_backstop {
+        while backend.handle.status().await.has_backstop() == Some(false) {
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
+        age().await;
     }
 }
 
