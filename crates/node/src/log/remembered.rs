@@ -5,7 +5,7 @@
 
 use super::{Context, Open, Replica};
 use bytes::Bytes;
-use caulk_consensus::{AckBound, DirectoryId, LeaderId, Member, TermIndex};
+use caulk_consensus::{AckBound, DirectoryId, EntryId, LeaderId, Member, TermIndex};
 use caulk_storage::Storage;
 
 #[derive(Default)]
@@ -22,6 +22,8 @@ pub struct Remembered {
     is_blameless: bool,
     /// See [`caulk_consensus::Consensus::is_unused`]. So does this.
     is_unused: bool,
+    /// See [`caulk_consensus::Consensus::consent`], and the directory for which it was given.
+    consent: Option<(DirectoryId, EntryId)>,
 }
 
 impl Remembered {
@@ -30,6 +32,7 @@ impl Remembered {
         let bound = open.consensus.unproven_ack_bound().or(open.storage.remembered_bound());
         self.bound = bound.map(|bound| (open.storage.directory(), bound));
         (self.is_blameless, self.is_unused) = (open.consensus.is_blameless(), open.consensus.is_unused());
+        self.consent = open.consensus.consent().map(|end| (open.storage.directory(), end));
     }
 
     /// `open` has failed, and may not have saved its commit.
@@ -48,6 +51,9 @@ impl Remembered {
             if self.is_unused {
                 open.consensus.handle_unused();
             }
+        }
+        if let Some((_, end)) = self.consent.take().filter(|(of, _)| *of == open.storage.directory()) {
+            open.consensus.handle_consent(end);
         }
         open.consensus.remember(self.passed_on);
     }
