@@ -4,7 +4,7 @@
 
 **Fix.** From version 5 [the blackout is reported](../proof-after-a-blackout.md). If a person then goes on, the old leader's writes are kept with their revisions, since they may have been acknowledged.
 But those revisions are put in doubt, so a client that names one is told "compacted". A guard that compares a key's revision can still be fooled, if the kept write and the vanished one
-changed the same key at the same revision. Under `--after-blackout resume` all is as the rest of this page describes.
+changed the same key at the same revision ([W3133](w3133-a-guard-passes-on-a-write-that-its-client-never-saw.md)). Under `--after-blackout resume` all is as the rest of this page describes.
 
 **How it shows.** It takes [K1](k01-every-disk-drops-a-write.md) within W of an election. A leader is cut off, with writes that it cannot commit. The others elect another, acknowledge writes, lose power, and all drop both the election and those writes.
 The old leader's writes are then committed, with revisions that clients saw for the lost ones. The [gap](../revision-gaps.md) comes only after them.
