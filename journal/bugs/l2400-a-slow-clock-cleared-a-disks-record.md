@@ -16,7 +16,6 @@ makes a new catch, dated after both.
 | Let a catch of this boot beat older clearings | It fails if the machine reboots before the neighbour starts |
 | **Make the catch again** | Chosen. The latest verdict still wins, which is also what a neighbour that runs 0.4 goes by |
 
-**Cost.** A directory that was away with a catch of which nobody else had heard puts its disk on record again, and a person must clear that once more. On a machine that runs both
-releases, a catch by 0.5 must be cleared through a member that runs 0.5.
+**Cost.** A directory that was away with a catch of which nobody else had heard puts its disk on record again, and a person must clear that once more. A clearing by release 0.4 names no catches, and [has its own rule](h3003-a-clearing-through-0-4-was-undone.md).
 
 **Test.** `an_old_clearing_undoes_no_catch_that_was_dated_by_a_slow_clock`.

@@ -174,6 +174,12 @@ impl DiskRecorder {
             (self.own()?, read(&self.run_dir.path, &self.name), read(&self.cache, &self.name));
         let known = [own, in_memory, cached].into_iter().flatten().map(|note| note.verdict);
         let known = Vec::from_iter(known.chain([self.verdict]));
+        // Release 0.4 names no catches. But a clearing that it reached in this boot had this node's catch before it.
+        let is_cleared_unnamed = |it: Note| {
+            it.boot == Some(self.run_dir.boot) && !it.verdict.drops_syncs && it.verdict.catches[0] == 0
+        };
+        let is_cleared = in_memory.is_some_and(|it| is_cleared_unnamed(it) && it.verdict > self.verdict);
+        let clears = clears || self.verdict.drops_syncs && is_cleared;
         self.verdict = known.iter().copied().fold(self.verdict, Verdict::max);
         let is_caught = own.is_some_and(Note::is_new_catch);
         let is_overlooked = known.iter().any(|it| it.is_overlooked_by(self.verdict));

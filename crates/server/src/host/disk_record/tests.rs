@@ -74,6 +74,18 @@ fn a_cleared_disk_can_be_caught_again() {
     assert_eq!(settle(&mut machine.start("b")), Some(DiskRecord::Warned));
 }
 
+/// H3003.
+#[test]
+fn a_clearing_by_release_0_4_counts_if_it_was_reached_in_this_boot() {
+    for (is_of_this_boot, record) in [(true, DiskRecord::Clear), (false, DiskRecord::Caught)] {
+        let (_machine, [mut a, _]) = Machine::on_record();
+        let verdict = Verdict { at: a.verdict.at + 1, ..Verdict::default() };
+        let note = Note { verdict, boot: is_of_this_boot.then_some(a.run_dir.boot), ..Note::default() };
+        replace(&a.run_dir.path, &a.name, &serde_json::to_vec(&note).unwrap()).unwrap();
+        assert_eq!([settle(&mut a), settle(&mut a)], [Some(record); 2]);
+    }
+}
+
 /// L2400.
 #[test]
 fn an_old_clearing_undoes_no_catch_that_was_dated_by_a_slow_clock() {
