@@ -23,7 +23,11 @@ pub fn check_open_bugs(report: &Report) {
 }
 
 pub fn check(report: &Report) {
-    let suffix = if report.keepers == WithKeepers::Always { "-with-keepers" } else { "" };
+    let suffix = match report.keepers {
+        WithKeepers::Always => "-with-keepers",
+        WithKeepers::Sometimes => "-by-default",
+        _ => "",
+    };
     let name = format!("ceilings/{:?}{suffix}", report.climate).to_lowercase();
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(&name);
     let counts = Counts::from_iter(report.excuses.iter().map(|(&excuse, cases)| (excuse, cases.count)));
@@ -50,7 +54,7 @@ fn usual_ceiling(excuse: &str) -> u64 {
 }
 
 fn is_a_lost_write(excuse: &str) -> bool {
-    [Excuse::QuorumDropped, Excuse::DroppedAndDestroyed].iter().any(|it| it.text() == excuse)
+    Excuse::LOST_WRITES.iter().any(|it| it.text() == excuse)
 }
 
 fn parse(file: &str) -> Counts<'_> {

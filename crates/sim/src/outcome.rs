@@ -24,6 +24,14 @@ pub enum Excuse {
     QuorumDropped,
     /// Went on: some disks dropped a commit, and a minority lost it to damage, along with every record of it.
     DroppedAndDestroyed,
+    /// Went on, under `--after-blackout report`: the cluster was not yet at version 5, where that begins.
+    LostBeforeVersion5,
+    /// The same: since the commit, a disk has gone back by more than W.
+    LostToAnImage,
+    /// The same: a keeper that had the commit, and was declared power-safe, has gone back.
+    LostToAFalseDeclaration,
+    /// The same: there was only one voter.
+    LostByALoneVoter,
     /// Refused: a node finished writing an entry that now has no copy. Others might have acknowledged it, and dropped it.
     FinishedEntryGone,
     /// Refused: a majority lost power, and damage hides where their logs ended.
@@ -56,12 +64,24 @@ pub enum Excuse {
     KnownToDrop,
     /// Refused: a whole quorum lost its memory, and the cluster demands proof that it dropped nothing.
     NoProof,
+    /// Refused: a majority cannot tell where their logs ended, one of them because it may have forgotten a jump.
+    PastAHole,
 }
 
 impl Excuse {
+    /// Those in which the cluster went on without a commit.
+    pub const LOST_WRITES: [Excuse; 6] = [
+        Excuse::QuorumDropped,
+        Excuse::DroppedAndDestroyed,
+        Excuse::LostBeforeVersion5,
+        Excuse::LostToAnImage,
+        Excuse::LostToAFalseDeclaration,
+        Excuse::LostByALoneVoter,
+    ];
+
     /// Whether the cluster refused with nothing lost. Otherwise it went on without a commit.
     pub fn is_refusal(self) -> bool {
-        !matches!(self, Excuse::QuorumDropped | Excuse::DroppedAndDestroyed)
+        !Excuse::LOST_WRITES.contains(&self)
     }
 
     pub fn text(self) -> &'static str {
@@ -69,6 +89,19 @@ impl Excuse {
             Excuse::QuorumDropped => "went on without a write that its whole quorum silently dropped",
             Excuse::DroppedAndDestroyed => {
                 "went on without a write that some dropped, and the rest lost along with all record of it"
+            }
+            Excuse::LostBeforeVersion5 => {
+                "went on without a write, before the upgrade to version 5 was finalized"
+            }
+            Excuse::LostToAnImage => {
+                "went on without a write, after a disk had gone back by more than the window"
+            }
+            Excuse::LostToAFalseDeclaration => {
+                "went on without a write that a keeper dropped, though it was declared power-safe"
+            }
+            Excuse::LostByALoneVoter => "went on without a write that a lone voter dropped",
+            Excuse::PastAHole => {
+                "refused because a majority cannot tell where their logs end, one having bytes past a hole"
             }
             Excuse::FinishedEntryGone => {
                 "refused for an entry that was finished, never acknowledged, and is gone"

@@ -246,6 +246,7 @@ fn fixed_seeds_of_ragged_outages_with_keepers_lose_no_write_that_has_a_copy_or_r
 #[test]
 fn a_blackout_that_leaves_a_sign_of_its_loss_is_reported() {
     let report = simulate(Climate::Aftermath, 0, 150);
+    ceilings::check(&report);
     let kinds = [
         "blackouts after a forced recovery",
         "blackouts after a voter had gone dark",
@@ -253,7 +254,8 @@ fn a_blackout_that_leaves_a_sign_of_its_loss_is_reported() {
         "last copies destroyed while a loss was reported",
     ];
     reach(&report, &kinds);
-    simulate_with_keepers(Climate::Aftermath, 100, &["lost writes that a keeper had to show afterwards"]);
+    let kinds = ["lost writes that a keeper had to show afterwards"];
+    ceilings::check(&simulate_with_keepers(Climate::Aftermath, 100, &kinds));
 }
 
 /// The oracle fails a seed that loses a write in silence, but for an old image, a false declaration or a lone voter.
@@ -261,7 +263,7 @@ fn a_blackout_that_leaves_a_sign_of_its_loss_is_reported() {
 fn by_default_no_blackout_loses_a_write_in_silence() {
     let ragged = simulate_under(Report, WithKeepers::Sometimes, Climate::Ragged, 0, 150);
     reach(&ragged, &["ragged shutdowns", "forced recoveries that kept the history, and gave up a commit"]);
-    simulate_under(Report, WithKeepers::Sometimes, Climate::Aftermath, 0, 100);
+    ceilings::check(&simulate_under(Report, WithKeepers::Sometimes, Climate::Aftermath, 0, 100));
 }
 
 #[test]

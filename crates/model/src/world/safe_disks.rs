@@ -13,8 +13,8 @@ pub struct SafeDisks {
     is_fickle: bool,
     /// One of each keeper, if the schedule puts any back.
     images: Option<[Tail; KEEPERS]>,
-    /// A keeper has had an image put back, or has dropped a move of its gate.
-    pub has_gone_back: bool,
+    /// The furthest that a keeper had got when it had an image put back, or dropped a move of its gate.
+    pub gone_back_from: Option<TermIndex>,
 }
 
 impl SafeDisks {
@@ -30,7 +30,7 @@ impl World<'_> {
             has_liars: self.rng.percent(20) || self.faults.one_outage,
             is_fickle: self.rng.percent(30),
             images: self.rng.percent(30).then(Default::default).filter(|_| !self.faults.one_outage),
-            has_gone_back: false,
+            gone_back_from: None,
         };
         keepers(self.env.keepers).for_each(|k| self.declare(k, true));
     }
@@ -56,7 +56,9 @@ impl World<'_> {
     pub(super) fn perhaps_put_back(&mut self, k: usize, last: Tail, left: Tail) -> Tail {
         let image = self.safe_disks.images.filter(|_| self.keepers_may_go_back(last)).map(|images| images[k]);
         self.stats.add("images of keepers put back", image.is_some().into());
-        self.safe_disks.has_gone_back |= image.is_some() || last.moved_to != left.moved_to;
+        let has_gone_back = image.is_some() || last.moved_to != left.moved_to;
+        let from = has_gone_back.then(|| self.env.tree.term_index(last.end));
+        self.safe_disks.gone_back_from = self.safe_disks.gone_back_from.max(from);
         image.unwrap_or(left)
     }
 
@@ -65,12 +67,13 @@ impl World<'_> {
     }
 
     /// The one excuse for a silent loss of what rested on keepers: a disk has broken its declaration, and no voter's disk shows that.
-    pub(super) fn has_a_keeper_gone_back_unseen(&self) -> bool {
+    /// It covers only the entries up to the one that is returned.
+    pub(super) fn gone_back_unseen_from(&self) -> Option<TermIndex> {
         let Config { voters, other, .. } = self.env.tree.config(self.best_whole());
         let is_seen = |k: usize| {
             let end = self.env.tree.term_index(self.keepers[k].tail.end);
             members(voters | other).any(|n| end < self.nodes[n].disk.gates[k])
         };
-        self.safe_disks.has_gone_back && !keepers(self.env.keepers).any(is_seen)
+        self.safe_disks.gone_back_from.filter(|_| !keepers(self.env.keepers).any(is_seen))
     }
 }

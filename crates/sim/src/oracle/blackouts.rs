@@ -26,9 +26,11 @@ impl Oracle {
         let mut sets = self.unnamed_voters().into_iter();
         // A majority whose keepers have stopped too may have dropped a commit just as well, whatever else is amiss.
         let is_unvouched = |voters| self.why_refuse().is_some() && self.is_unvouched(voters);
-        let is_a_keeper_harmed = !self.keepers_that(|it| it.harmed_at.is_some()).is_empty();
+        // A keeper that no leader has reached yet looks just like one that was wiped.
+        let is_a_keeper_blank =
+            !self.keepers_that(|it| it.harmed_at.is_some() || !it.knows_a_commit).is_empty();
         sets.any(|(voters, unnamed)| {
-            (!unnamed.is_empty() || is_a_keeper_harmed)
+            (!unnamed.is_empty() || is_a_keeper_blank)
                 && (is_unvouched(voters) || self.is_blackout(voters, proven.except(unnamed)))
         })
     }
@@ -53,7 +55,7 @@ impl Oracle {
         let window = self.setup.config.fsync_window;
         if forget > window && !window.is_zero() {
             self.nodes[member].end_blurred = Some(Excuse::OldImages);
-            self.proof.has_seen_an_image = true;
+            self.note_image(member);
         }
     }
 

@@ -124,9 +124,7 @@ impl Oracle {
     pub fn directory(&self, member: NodeId) -> Option<String> {
         let mut in_name = None;
         raw_disk::visit(self.host(member), |name, _| {
-            if format::segment(name).is_some() {
-                in_name = name.rsplit('-').next().map(String::from);
-            }
+            in_name = format::directory(name).map(String::from).or(in_name.take());
         });
         let (host, copied) = (self.host(member), &self.nodes[member].copied_metadata);
         let is_copy = || !copied.is_empty() && raw_disk::metadata(host).metadata_copies > 0;

@@ -10,6 +10,7 @@ impl Oracle {
     pub(super) fn follow_drops(&mut self, member: NodeId, status: &Status) -> Check {
         let known = &mut self.nodes[member];
         known.has_run_since_going_back = known.has_ever_gone_back;
+        known.is_on_record = status.drops_syncs || known.is_on_record && status.directory.is_none();
         known.is_known_to_drop |= known.has_ever_gone_back && status.proven;
         let may_be_blamed = known.has_ever_gone_back || known.is_known_to_drop;
         require!(may_be_blamed || !status.drops_syncs, "{member:?} blames an honest disk");
@@ -22,12 +23,12 @@ impl Oracle {
     }
 
     pub fn on_mended(&mut self, member: NodeId) {
-        self.nodes[member].was_mended = true;
+        self.nodes[member].was_on_record = true;
     }
 
     pub(super) fn why_drops_refuse(&self, voters: NodeSet) -> Vec<Excuse> {
         let known = self.in_doubt().filter(|voter| self.nodes[voter].is_known_to_drop);
-        let known = known.filter(|voter| !self.setup.mends_caches || self.nodes[voter].was_mended);
+        let known = known.filter(|voter| !self.setup.mends_caches || self.nodes[voter].was_on_record);
         let is_known = self.is_blackout(voters, voters.except(known));
         let excuses = [
             (Excuse::OneHonestDisk, self.leaves_one_honest_disk(voters)),

@@ -98,16 +98,19 @@ impl Oracle {
             && !self.shows_an_end_after(member, &intact, last.id.end)
     }
 
-    /// L2041: whether its last intact entry is followed by blank space or a missing segment, and then by a block that shows none.
-    pub(super) fn has_bytes_past_a_hole(&self, member: NodeId) -> bool {
+    /// L2041: if its last intact entry is followed by blank space or a missing segment, and then by a block that shows none: the end of
+    /// the last block that may have been written.
+    pub(super) fn end_of_bytes_past_a_hole(&self, member: NodeId) -> Option<Offset> {
         let (host, last) = (self.host(member), self.intact_entries(member).pop());
         let from = last.map_or(0, |entry| entry.id.end).next_multiple_of(BLOCK_BYTES);
         let shows_blank = |at: &Offset| {
             raw_disk::first_blank(host, self.cluster(), *at..at + BLOCK_BYTES, |_| true).is_some()
         };
         let blocks = (from..raw_disk::extent(host).end).step_by(BLOCK_BYTES as usize);
-        let mut past = blocks.skip_while(|at| self.spot(member, *at).is_some() && !shows_blank(at));
-        past.any(|at| self.spot(member, at).is_some() && !shows_blank(&at))
+        let is_written = |at: &Offset| self.spot(member, *at).is_some() && !shows_blank(at);
+        let past = Vec::from_iter(blocks.skip_while(is_written));
+        let last = past.iter().rfind(|at| !shows_blank(at)).filter(|_| past.iter().any(is_written));
+        last.map(|at| at + BLOCK_BYTES)
     }
 
     fn shows_an_end_after(&self, member: NodeId, intact: &[Rc<Written>], start: Offset) -> bool {

@@ -52,7 +52,10 @@ impl Oracle {
             || !recovery.keepers_relied_on.is_empty() && self.excusable.is_some()
             || !absent.is_empty()
             || !learners.is_empty();
-        let may_be_silent = self.excusable.is_some() && self.gone_on_without_proof(first_lost).is_none();
+        let lost = self.ledger.committed(first_lost).map(|entry| entry.id);
+        let may_be_silent = self
+            .excusable
+            .is_some_and(|(_, trace)| lost.is_none_or(|it| self.excuse_without_proof(it, trace).is_ok()));
         require!(warned || may_be_silent, "recover gives up {first_lost:?} and does not say so");
         if self.excusable.is_some_and(|(from, _)| from <= first_lost) {
             return Ok(());

@@ -19,6 +19,11 @@ pub fn segment(name: &str) -> Option<Range<Offset>> {
     Some(start..start + length)
 }
 
+/// The id of the directory that a file was made in, if it is a segment. The name of a recycled or carried one goes on after that.
+pub fn directory(name: &str) -> Option<&str> {
+    segment(name).and(name.split('-').nth(4)?.get(..16))
+}
+
 /// Whether two files are for the same segment of one directory. A disk can forget that one was renamed, and keep the other.
 /// A node uses the first by name, and each start copies into that what only the other has.
 pub fn are_rivals(name: &str, other: &str) -> bool {

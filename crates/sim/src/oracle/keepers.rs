@@ -18,6 +18,8 @@ pub struct KeeperHistory {
     pub end: EntryId,
     /// The same without what it has had only a note of, and so may forget with its run.
     pub synced_end: EntryId,
+    /// It knew of a commit when it was last seen.
+    pub knows_a_commit: bool,
     /// The highest that the end has ever been, and the racks that it has been in since.
     reached: (TermIndex, Vec<Option<String>>),
     highest_term: u32,
@@ -32,8 +34,8 @@ pub struct KeeperHistory {
     /// It has been power-safe by its flag, and its disk has undone a sync or been put back.
     was_declared: bool,
     has_gone_back: bool,
-    /// When it last did so after it had been power-safe.
-    broke_declaration_at: Option<Duration>,
+    /// How far it had got when it last did so after it had been power-safe.
+    broke_declaration_at: Option<TermIndex>,
     /// The leader has said that this run counts.
     counts: bool,
     /// For each voter: from when until when it was seen to have just one roster, which named this run.
@@ -50,6 +52,7 @@ impl Oracle {
     ) -> Check {
         let known = self.keepers.entry(keeper).or_default();
         (known.end, known.counts) = (seen.end, status.counts);
+        known.knows_a_commit = seen.commit != EntryId::GENESIS;
         let held = tail.iter().flat_map(|it| it.entries.ranges()).map(|range| range.last);
         let synced = held.chain([seen.commit]).max_by_key(EntryId::term_index).unwrap_or_default();
         known.synced_end = std::cmp::min_by_key(synced, seen.end, EntryId::term_index);
@@ -81,11 +84,12 @@ impl Oracle {
     pub fn handle_keeper_going_back(&mut self, keeper: NodeId) {
         let known = self.keepers.entry(keeper).or_default();
         known.has_gone_back = true;
-        known.broke_declaration_at = known.was_declared.then_some(self.now);
+        known.broke_declaration_at = known.was_declared.then_some(known.reached.0);
     }
 
-    pub(super) fn is_a_declaration_broken_since(&self, time: Duration) -> bool {
-        !self.keepers_that(|known| known.broke_declaration_at >= Some(time)).is_empty()
+    /// Whether a keeper that was declared power-safe has gone back after it had `entry`.
+    pub(super) fn is_a_declaration_broken_over(&self, entry: EntryId) -> bool {
+        !self.keepers_that(|known| known.broke_declaration_at >= Some(entry.term_index())).is_empty()
     }
 
     /// Whether every run that a roster can name has left a moving gate on a sound disk, and every voter's records are sound too.

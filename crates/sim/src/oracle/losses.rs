@@ -113,7 +113,7 @@ impl Oracle {
         let is_silent = matches!(cause, Cause::PowerLoss { lied: true, .. });
         let is_copy = matches!(cause, Cause::DiskDamage(DiskDamage::OlderCopy));
         if is_copy {
-            self.proof.has_seen_an_image = true;
+            self.note_image(member);
             let files = raw_disk::metadata_fingerprints(self.host(member));
             self.nodes[member].copied_metadata.extend(files);
         }
@@ -263,6 +263,7 @@ impl Oracle {
 
     pub fn handle_memo_lost(&mut self, member: NodeId) {
         self.nodes[member].is_known_to_drop |= self.nodes[member].has_run_since_going_back;
+        self.nodes[member].was_on_record |= self.nodes[member].is_on_record;
         (self.nodes[member].memo_lost, self.nodes[member].unproven) = (true, true);
         self.reconsider(member);
     }
@@ -361,7 +362,8 @@ impl Oracle {
             let reason = self.why_refuse_among(voters);
             let is_open = matches!(reason, None | Some(Stop::Excused(Excuse::NoKeeperVouches)));
             let drops = is_open.then(|| self.why_drops_refuse(voters)).into_iter().flatten();
-            reason.into_iter().chain(drops.map(Stop::Excused))
+            let past_a_hole = (is_open && self.may_hide_ends_past_holes(voters)).then_some(Excuse::PastAHole);
+            reason.into_iter().chain(drops.chain(past_a_hole).map(Stop::Excused))
         })
     }
 
@@ -479,19 +481,11 @@ impl Oracle {
         if unsure.len() >= voters.majority() {
             return Some(excuse);
         }
-        // The memo of a disk that is gone says nothing, since the member may have run elsewhere after it was written.
-        let is_hidden = |known: &NodeHistory| {
-            (known.unproven || known.recovering && known.lost_metadata || known.memo_lost || known.fell_back)
-                && (known.end_hidden || known.end_blurred.is_some())
-        };
-        let hidden = voters.filter(|member| is_hidden(&self.nodes[member]));
+        let hidden = self.with_hidden_ends(voters);
         if hidden.len() >= voters.majority() {
             return Some(Excuse::MajorityWiped);
         }
-        // An earlier directory can be made a learner and admitted in one step, and so never be seen as one.
-        let learners =
-            voters.filter(|member| self.nodes[member].may_be_learner && self.nodes[member].end_hidden);
-        let hidden = hidden.union(learners);
+        let hidden = hidden.union(self.admitted_unseen(voters));
         // Another directory knows nothing of what the named one acknowledged, and only a majority can admit it.
         let is_stuck = |&(of, unnamed): &(NodeSet, NodeSet)| {
             of == voters
@@ -505,15 +499,37 @@ impl Oracle {
             of == voters
                 && voters.filter(|voter| unnamed.union(unsure).contains(voter)).len() >= voters.majority()
         };
-        if self.unnamed_voters().iter().any(may_hide_an_epoch) {
-            return Some(Excuse::TermsUnknown);
-        }
-        // Until it has a target, each later start of such a node reads its tail in the same way, however many copies it finds.
-        let may_hide_more = |voter| self.has_bytes_past_a_hole(voter) || self.hides_an_end_past_a_hole(voter);
-        let jumpers = voters.filter(|voter| self.is_without_its_term(voter) && may_hide_more(voter));
+        self.unnamed_voters().iter().any(may_hide_an_epoch).then_some(Excuse::TermsUnknown)
+    }
+
+    /// The memo of a disk that is gone says nothing, since the member may have run elsewhere after it was written.
+    fn with_hidden_ends(&self, voters: NodeSet) -> NodeSet {
+        let is_hidden = |known: &NodeHistory| {
+            (known.unproven || known.recovering && known.lost_metadata || known.memo_lost || known.fell_back)
+                && (known.end_hidden || known.end_blurred.is_some())
+        };
+        voters.filter(|member| is_hidden(&self.nodes[member]))
+    }
+
+    /// An earlier directory can be made a learner and admitted in one step, and so never be seen as one.
+    fn admitted_unseen(&self, voters: NodeSet) -> NodeSet {
+        voters.filter(|member| self.nodes[member].may_be_learner && self.nodes[member].end_hidden)
+    }
+
+    /// L2041: whether a majority cannot tell where their logs ended, counting those that may have forgotten a jump. Until it has a target,
+    /// each later start of such a node reads its tail in the same way, however many copies it finds.
+    fn may_hide_ends_past_holes(&self, voters: NodeSet) -> bool {
+        let known_commit = voters.iter().map(|voter| self.nodes[voter].commit.end).max().unwrap_or_default();
+        // In a blackout, such bytes are taken for a torn write.
+        let has_more = |voter| {
+            !self.is_blacked_out(voters) && self.end_of_bytes_past_a_hole(voter) > Some(known_commit)
+                || self.hides_an_end_past_a_hole(voter)
+        };
+        let jumpers = voters.filter(|voter| self.is_without_its_term(voter) && has_more(voter));
         let unnamed = self.unnamed_voters().into_iter().filter(|it| it.0 == voters).map(|it| it.1);
-        let unsure = unnamed.fold(unsure.union(jumpers), NodeSet::union).filter(|it| voters.contains(it));
-        (!jumpers.is_empty() && unsure.len() >= voters.majority()).then_some(Excuse::TailsUnknown)
+        let others = [self.with_hidden_ends(voters), self.admitted_unseen(voters), self.without_terms()];
+        let unsure = unnamed.chain(others).fold(jumpers, NodeSet::union).filter(|it| voters.contains(it));
+        !jumpers.is_empty() && unsure.len() >= voters.majority()
     }
 
     /// Whether it has started from one copy of its metadata or none.

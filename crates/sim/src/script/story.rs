@@ -56,6 +56,7 @@ impl Story {
         setup.timing.message = args.time("latency")?.unwrap_or(setup.timing.message);
         setup.timing.drift_percent = args.number("drift")?.unwrap_or(0) as u32;
         setup.timing.link_hints &= !args.has("no-link-hints");
+        setup.mends_caches = args.has("mends-caches");
         let config = &mut setup.config;
         config.strict_recovery = args.has("strict");
         config.after_blackout = after_blackout(args).unwrap_or(config.after_blackout);
