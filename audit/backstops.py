@@ -50,7 +50,8 @@ def keeps_every_write(c: Cluster) -> None:
     back = now()
     until(lambda: c.board.acked > back or reports_loss(c, 0), 30)
     if c.board.acked < back and reports_loss(c, 0):
-        c.recover(all_survive=True, flags=("--endpoints", ",".join(n.url for n in c.nodes + keepers(c) if n.process)))
+        gone = [f"--gone={n}" for n in keepers(c) if not n.process]
+        c.recover(all_survive=True, flags=("--endpoints", ",".join(n.url for n in c.nodes + keepers(c) if n.process), *gone))
     c.stage(c.due("after a blackout beside a backstop", "P103"), "writes did not resume")
 
 

@@ -33,5 +33,4 @@ case from any other blackout. When three disks drop, a quorum lacks up to two se
 **Test.** Script `proof/a_deposed_leaders_revisions_are_in_doubt`.
 After an excused lost write, the simulator's seeds now pass over what leaders of earlier terms had already written. All later entries are judged as before.
 
-**A kindred case, seen only in the model** (`Roster` seed 5,113,145). A blackout takes the first writes after an earlier blackout, and most voters also lose all their metadata. Nothing then shows the first leap of the term, so the second is the same.
-The two gaps differ by the time between them, so a revision could be used twice if the writes outran that, or the clock went back. The model's checker forgives the repeated leap, and no script stages it.
+**A kindred case** is [K3001](k3001-a-forgotten-leap-is-made-again.md).

@@ -13,5 +13,7 @@ The first fix also asked that the voter be fenced. It passed its script, and fai
 **Cost.** None. The second blackout may need a second recovery, which keeps every write.
 
 **What is left.** If the voters drop the era and go on without the keeper, it stays deaf until the next recovery, or until it is given an empty directory. The leader gives it up, and `caulk status` calls it silent.
+That takes `--after-blackout resume`, since otherwise the second blackout ends in another recovery. Every voter must have been present, or their fences would have aged. And the keeper must be out of reach and in no roster, or the survey would wait for it, and hear of the era.
+An attempt to stage it ended in that wait. The keeper could leave an era in which no leader has reached it, and pass for blank. That was not built, because an old leader that still runs could then make it release entries that the recovery has yet to fetch.
 
 **Test.** The script `l2441_voters_that_drop_an_era_hear_of_it_from_their_backstop`, and the planted bug `a-keeper-hides-its-era`.

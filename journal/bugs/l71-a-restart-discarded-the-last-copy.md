@@ -14,5 +14,8 @@ The repeated search of the disk waits for that checkpoint, since it would end th
 **Cost.** One checkpoint for each such damage, and a slower stop meanwhile. A crash before it is written still loses the state. So does a restart before anybody has read the
 damage, which is [K4](k04-damage-that-nobody-has-read.md).
 
+**Why that moment cannot be closed.** Once the last copy of an entry is ruined, the disks cannot rebuild the state after it, and a crash can come before anything reacts. Only a checkpoint after every write would have it.
+The loss is then reported, as promise 2 demands, and the later entries are still intact: `caulk recover` lists their keys and sets them aside.
+
 **Tests.** In `crates/sim/scripts/forced_recovery`: `the_last_copy_of_the_state_outlasts_a_restart`, `the_state_is_saved_while_a_member_is_awaited` and
 `a_restart_is_unsafe_until_the_state_has_aged_on_disk`. On real processes, `a_clean_stop_waits_until_the_last_copy_of_the_state_is_on_disk`.

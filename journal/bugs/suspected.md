@@ -55,16 +55,7 @@ The causes come from the traces and from reading. No change was tried that would
 It later skipped to entry 96, and served once it had fetched and verified checkpoint 96, which stands for them. The trace shows that it never acknowledged more than entry 88.
 The oracle allows for such entries with `cut_short`. But it empties that list as a proven node's log grows past them, which a skip does too. That is the likely cause. The oracle's state was not inspected.
 
-**Harsh 4400086022 and 4400206002, `--keepers always`: "no loss is reported, though due".** In both, a majority lost power and then their metadata or their directories. A keeper with an old list of members
-ignores a voter that it does not know. That voter waits for the keeper, and the others wait for it. So for the 30 s that are watched, the cluster takes no write and reports no loss. The traces show all that.
-
-- In 4400086022, k1 has no configuration, and never answers n6 or n7, who joined later. The last commit is entry 708, and n1 and n7 both hold the log up to it.
-  n6 and n7 have a committed configuration that lists k1, so on real links they would show it a card. The simulator carries no cards.
-- In 4400206002, k2 is put back to a copy from before n2 rejoined, and never answers n2. The last commit is entry 176. n3 and n5 hold the log up to 174, and k1 holds the rest.
-  n2 knows of no committed configuration, so it would have no card to show.
-
-A keeper asks who the members are only when a link comes up. These two seeds report no links, and a real server does. So the simulator is the likely cause of the endless wait. Neither story was staged on real processes.
-The product has a weakness here too: while there is no leader, a keeper whose one question brings no news does not ask again.
+**Harsh 4400086022 and 4400206002** were [H3002](h3002-a-keeper-asked-only-once-who-the-members-are.md).
 
 **Rack 4400104094, `--keepers always`: "the keepers never settle".** This is the oracle's fault, and writes go on throughout. n3 got a new address, and was down when a forced recovery was applied. So it stays a voter at its old address, and does not rejoin.
 Both keepers share a rack with n2, n3 and n6, who are a majority, and the leader rightly uses neither. The simulator does not recognise the old address, and counts four voters.
@@ -102,7 +93,8 @@ That is probably [K2](k02-the-absent-node-may-have-the-only-copy.md), since the 
 And the elections of npm's etcd3 stalled. That did not come back in 123 kills of the leader, and it happened twice on etcd.
 
 **From reading the fixes of L969 and W1190.** A voter that only holds older members back saves no report, so that may end with its evidence. The answers to its survey reach
-`consider_offer`, which might make a healthy leader resign. And `caulk recover` may now be let run while one voter is wiped and another is only rebooting.
+`consider_offer`, which might make a healthy leader resign. The fear that `caulk recover` would run while one voter is wiped and another is only rebooting was staged, in
+`forced_recovery/a_wiped_voter_does_not_make_recover_pass_over_one_that_reboots`. Where too few disks are left to know the voters, it refuses until the absent one is seen to have stopped or is named in `--gone`. Otherwise it treats that one like any absent voter, and its plan names it.
 
 [The latest long runs](../findings/long-runs.md#after-the-fixes-since-02) list more failing seeds.
 
@@ -161,10 +153,6 @@ With a budget of 1 MB, writes resumed after 20 s. Nothing was lost, the members 
 
 The same test saw a start report entries as "damaged or missing" after a plain kill just after a jump, in 5 of 26 rounds. That was not traced.
 
-## The oracle may misread a directory's id
-
-By reading, `Oracle::directory` takes the last part of a segment's name for the directory's id. The name of a recycled or carried segment goes on after that. It matters only once no copy of the metadata is left.
-
 ## Four new seeds after the work on speed
 
 At 1a98dae7, under `--after-blackout report`, 1,566 seeds of `usual`, 2,263 of `rack` and 2,537 of `harsh` had four failures. None is a lost write or a wrong answer, and none has a script. Seeds go another way
@@ -174,4 +162,4 @@ with each change, so we do not know which are new. At 5fc2b447, 841 seeds of `ha
 |---|---|
 | Usual 912000360 | `serves, and has not repaired`, just as a trim removes the last other hole. It looks like [the case above](#a-node-said-that-it-served-one-step-before-it-had-synced-a-repair) |
 | Usual 912000185, harsh 932000674 | Two voters stop a second or two after an election that followed a blackout, and the three that are left are not quick with their keepers. Not traced |
-| Harsh 932000938 | Two voters run on other directories, and the cluster reports that. The oracle calls it needless. Not traced |
+| Harsh 932000938 | Two voters run on other directories, and the cluster reports that. That was [the oracle's fault](../findings/changes-to-the-tests.md#the-excuses-under-the-default) |

@@ -12,6 +12,6 @@ Seed 88100149 of `ragged` with power-safe keepers met the same at 5d6fa5e9. A do
 
 **Cost.** Beside a backstop that never returns, a real loss shows as that wait until `caulk recover` names it.
 
-**What is left.** An ordinary keeper that stood in, and is as slow, can still cause such a report.
+**What it left.** An ordinary keeper that stood in, and was as slow, could still cause such a report ([W3000](w3000-a-slow-ordinary-keepers-writes-were-given-up.md)).
 
 **Test.** The two scripts `w2449_*`.

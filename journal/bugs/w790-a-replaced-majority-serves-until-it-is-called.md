@@ -11,7 +11,8 @@ What helps: Keep replaced machines off.
 **Cause.** Nothing on the old machines' disks says that they were replaced. They halt only when a call of the new cluster reaches them. Nor do they halt
 if the recovery was made before version 3.
 
-**Why no fix is known.** To them the same evidence fits a third voter that is merely dead, and then they must serve.
+**Why no fix is known.** To them the same evidence fits a third voter that is merely dead, and then they must serve. To wait for it would break promise 5 whenever a majority restarts beside a dead voter, which is
+far more common than a replaced majority that is switched on again.
 
 Three cases in which they never halted are [fixed](w1021-a-replaced-majority-never-halted.md). Two are left, which have just the evidence of a rehearsal, so that to halt would bring
 [H820](h820-a-leftover-of-a-trial-halts-the-live-cluster.md) back: the recovery was made from an old image, or from a disk that the old side had already replaced.

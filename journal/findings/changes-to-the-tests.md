@@ -1333,3 +1333,36 @@ Five programs changed as they moved to `bug-tests/fixed`. Each still fails on th
 The case now has a round trip of 300 ms, and up to 6 rounds in 50 may be probes, which are shorter. Its other three cases are the same.
 
 The round trip of 1 s has moved to `a_majority_with_long_syncs_is_given_most_of_what_it_can_write`, beside two longer ones. It demands a rate, which the old test did not, and **allows rounds of 5.5 s where 2.4 s were allowed.** That is looser, by design. A second reading noticed that this entry was missing.
+
+## The excuses under the default
+
+Five of about 8,300 seeds under `--after-blackout report` were excused for a lost write: harsh 932002425, and usual 912000444, 912001378, 912001990 and 912002026. All five ran the old program throughout, at version 3, where the rule has not begun.
+But the excuse did not say so. These changes have had no second reading.
+
+| Check | Change |
+|---|---|
+| A lost write under the default | **Stricter.** It has one of four excuses of its own: no version 5 yet, an image, a false declaration or a lone voter. An image must have been put back after the entry was written, and a lone voter must be one that a recovery could find in force. Before, either excused any loss in the whole run |
+| A finalization that the disks dropped | **Stricter.** It excuses nothing once every member has been at version 5 for W |
+| A false declaration | **Stricter,** in the oracle and in the model. The keeper that went back must have got as far as the lost entry |
+| Bytes past a hole | **Stricter.** They excuse a refusal only outside a blackout, and only beyond every commit that a voter knows. The excuse has its own name and ceiling, and is tried last. `hides_an_end_past_a_hole` is counted with it, and is still not held to the commit |
+| Ceilings | **New** for `aftermath`, and for the fixed seeds under the default |
+| A segment's name | The oracle took a recycled segment's origin for its directory's id. It now reads the id |
+| Every commit ends on a block boundary | **New.** The fix of L2041 rests on that |
+
+Four harsh seeds failed by the oracle's fault. Each change accepts a refusal that was right, and none excuses a lost write. Their scripts are in `regressions`.
+
+| Seed | Why the refusal was right | Script |
+|---|---|---|
+| 932000938 | The voters' log ended in a deposed leader's entry. A learner had the next index, but the commit before that had no copy | `a_learners_copy_past_a_lost_entry_ends_no_report` |
+| 932003685 | No leader had reached the keepers yet, so their disks looked like unmounted ones. The oracle allowed that wait only for a keeper that had come to harm | `a_keeper_that_no_leader_has_reached_is_awaited` |
+| 932004418, 932004930 | A disk that had really dropped syncs was on record when a second outage began. The oracle knew of a record only if it found the file at the next start | `a_disk_on_record_counts_when_a_sync_fails` |
+
+Since [W3000](../bugs/w3000-a-slow-ordinary-keepers-writes-were-given-up.md), `caulk-lab chaos` names its keepers in `--gone`, and the audit names those that it has switched off. Both then demand what they did before.
+`keepers/old_images_of_all_five_are_reported` is **looser by that fix.** It demanded a report while one keeper was down. It now demands a wait for that keeper, with no write, and then the same report.
+Since [H3002](../bugs/h3002-a-keeper-asked-only-once-who-the-members-are.md), a keeper on an empty directory learns who the members are, and so says `serving` in four scripts. The voters still wait for its disk.
+
+A reading of release 0.4 named three more looser checks of losses and refusals, which were left.
+
+- After seed 9100003159, a wait for a keeper's disk was also accepted where the cluster had another reason to refuse. A person is needed either way, and it excuses no lost write.
+- The model takes a former voter's report for no trace of a commit. No survey waits for such a node, so no rule could rely on it.
+- A check of promise 2 goes by the words of two reports. To reword either fails a script, and to reword the one about dropped syncs also fails the fixed seeds.

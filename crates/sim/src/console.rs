@@ -239,7 +239,12 @@ impl Driver for Console<'_> {
         if let RecoverStep::Fence { .. } = step {
             self.halted.set(self.halted.get().with(at));
         }
-        self.visit(at, |node| node.handle_recover(step.clone()))
+        // The machine of a keeper that is down says so. That of a voter is left to `--gone`.
+        let stopped = {
+            let world = self.world();
+            world.setup.keepers.except(world.running_keepers()).iter().map(|it| world.member(it)).collect()
+        };
+        self.visit(at, |node| node.handle_recover(step.clone()).map(|it| it.with_stopped(stopped)))
     }
 }
 

@@ -22,7 +22,7 @@ const STEP_DOWN_TIME: Duration = Duration::from_secs(30);
 /// A member that starts on blocks that it cannot read tries them for ten seconds, and only then says what else it holds.
 const REREADING_TIME: Duration = Duration::from_secs(20);
 
-/// For the voters and a keeper at a new address to connect. Each has been refusing the other, and so calls seldom.
+/// For a slow keeper to answer, or one at a new address to connect. That and the voters have been refusing each other, and so call seldom.
 const MEETING_TIME: Duration = Duration::from_secs(10);
 
 /// A preview stops reading once it has found this many keys.
@@ -51,6 +51,7 @@ impl GivenUp {
 
 /// See [`Options::stand_ins`](super::Options::stand_ins).
 type StandIns = BTreeMap<String, String>;
+type Names = BTreeSet<String>;
 
 /// One run of `caulk recover`.
 pub struct Inquiry<'a, D: Driver> {
@@ -66,11 +67,16 @@ pub struct Inquiry<'a, D: Driver> {
 
 impl<'a, D: Driver> Inquiry<'a, D> {
     /// Asks the members, and changes nothing. Fails unless the cluster cannot go on by itself.
-    pub async fn open(driver: &'a D, endpoints: &[D::Endpoint], stand_ins: &'a StandIns) -> Result<Self> {
+    pub async fn open(
+        driver: &'a D,
+        endpoints: &[D::Endpoint],
+        stand_ins: &'a StandIns,
+        gone: &Names,
+    ) -> Result<Self> {
         let (mut retry, mut patience) =
             (Retry::within(driver, 4 * SECOND_LOOK), Retry::within(driver, STEP_DOWN_TIME));
         loop {
-            let error = match Inquiry::look_twice(driver, endpoints, stand_ins).await {
+            let error = match Inquiry::look_twice(driver, endpoints, stand_ins, gone).await {
                 Ok(inquiry) => return Ok(inquiry),
                 Err(error) => error,
             };
@@ -95,7 +101,12 @@ impl<'a, D: Driver> Inquiry<'a, D> {
         }
     }
 
-    async fn look_twice(driver: &'a D, endpoints: &[D::Endpoint], stand_ins: &'a StandIns) -> Result<Self> {
+    async fn look_twice(
+        driver: &'a D,
+        endpoints: &[D::Endpoint],
+        stand_ins: &'a StandIns,
+        gone: &Names,
+    ) -> Result<Self> {
         let (mut patience, mut meeting) =
             (Retry::within(driver, REREADING_TIME), Retry::within(driver, MEETING_TIME));
         loop {
@@ -103,16 +114,18 @@ impl<'a, D: Driver> Inquiry<'a, D> {
             driver.sleep(SECOND_LOOK.max(first.plan.too_early_by())).await;
             let second = Inquiry::look(driver, endpoints, stand_ins).await?;
             let is_rereading = first.silences.iter().chain(&second.silences).any(is_rereading);
-            if !(is_rereading && patience.again().await || second.misses_a_keeper() && meeting.again().await)
+            if !(is_rereading && patience.again().await
+                || second.misses_a_keeper(gone) && meeting.again().await)
             {
                 return Ok(second);
             }
         }
     }
 
-    /// Whether the voters have yet to hear a keeper that is known to run at a new address.
-    fn misses_a_keeper(&self) -> bool {
-        self.plan.recovery.keepers_out_of_reach.iter().any(|name| self.moved_keepers.contains_key(name))
+    /// Whether the voters have yet to hear a keeper that is known to run at a new address, or that may run and is not `gone`.
+    fn misses_a_keeper(&self, gone: &Names) -> bool {
+        let mut missed = self.plan.recovery.keepers_out_of_reach.iter();
+        missed.any(|name| self.moved_keepers.contains_key(name) || !gone.contains(name))
     }
 
     async fn look(driver: &'a D, endpoints: &[D::Endpoint], stand_ins: &'a StandIns) -> Result<Self> {

@@ -103,7 +103,7 @@ pub async fn recover<D: Driver>(
     options: &Options,
     mut tell: impl FnMut(News) -> Result<()>,
 ) -> Result<Outcome, Failure> {
-    let opened = Inquiry::open(driver, endpoints, &options.stand_ins).await;
+    let opened = Inquiry::open(driver, endpoints, &options.stand_ins, &options.gone).await;
     if opened.as_ref().is_err_and(|error| error.downcast_ref() == Some(&RecoverError::InService))
         && let Some(stale) = StaleFences::find(driver, endpoints).await
     {
@@ -167,7 +167,8 @@ impl Options {
             keepers.is_empty(),
             Reason::TooFew.because(format!(
                 "{keepers} may have the only copy of some writes, and no voter hears it. Nothing was \
-                 changed. Restart each on its own directory, under its own name, with the new --initial-cluster. If it has a new \
+                 changed. One that is only slow will answer, so run this again. If the voters have new addresses, restart each on its own \
+                 directory, under its own name, with the new --initial-cluster. If it has a new \
                  address too, give its client URL in --endpoints. If each is gone for good, or this is a rehearsal on copies, add --gone {keepers}"
             ))
         );

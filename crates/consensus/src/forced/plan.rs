@@ -55,7 +55,7 @@ pub struct RecoveryPlan {
     pub keepers_relied_on: Vec<String>,
     /// The keepers that may have the last copy of a write, on a disk that the voters have not wholly heard.
     pub unheard_keepers: BTreeMap<String, KeeperHeard>,
-    /// Those of them that may be silent only because they, or all the voters, have new addresses.
+    /// Those of them that may be running, and silent only because they are slow or cut off, or because addresses have changed.
     pub keepers_out_of_reach: Vec<String>,
     /// The keepers that are given new addresses.
     pub moved_keepers: Vec<String>,
@@ -217,17 +217,17 @@ pub fn plan_recovery(
         .filter(|&(_, heard)| heard != KeeperHeard::Whole)
         .collect();
     let moved_keepers = Vec::from_iter(call.moved_keepers.iter().map(|info| info.name.clone()));
-    let refusing = unheard_keepers.iter().filter(|&(name, &heard)| {
-        heard == KeeperHeard::Silent && (call.have_all_moved || moved_keepers.contains(name))
-    });
+    let has_stopped = |member| all().any(|report| report.added.stopped.contains(member));
+    let may_run_unheard = |it: &&KeeperInfo| {
+        unheard_keepers.get(&it.name) == Some(&KeeperHeard::Silent)
+            && (call.have_all_moved || moved_keepers.contains(&it.name) || !has_stopped(it.member()))
+    };
     let is_doubled = |old: &&KeeperInfo| {
         call.configuration.keeper(old.member()).is_none()
             && heard_of(old.member(), all()) > Some(KeeperHeard::Silent)
     };
     let may_run_apart = |it: &&MemberInfo| {
-        call.may_be_outdated
-            && call.absent.contains(&it.name)
-            && !all().any(|report| report.added.stopped.contains(it.member()))
+        call.may_be_outdated && call.absent.contains(&it.name) && !has_stopped(it.member())
     };
     let apart = call.configuration.members().iter().filter(may_run_apart);
     let may_have_had_more =
@@ -239,7 +239,7 @@ pub fn plan_recovery(
         earlier_eras: earlier.iter().map(|forced| forced.era).collect(),
         recorded_eras: everything.before.map_or(Vec::new(), |it| it.configuration.eras().to_vec()),
         keepers_relied_on: keepers().filter(is_relied_on).map(|info| info.name.clone()).collect(),
-        keepers_out_of_reach: refusing.map(|(name, _)| name.clone()).collect(),
+        keepers_out_of_reach: keepers().filter(may_run_unheard).map(|info| info.name.clone()).collect(),
         doubled_keepers: call.moved_keepers.iter().filter(is_doubled).map(|info| info.name.clone()).collect(),
         moved_keepers,
         voters_out_of_reach: apart.map(|info| info.name.clone()).collect(),
@@ -285,7 +285,10 @@ fn resumption(plan: &RecoveryPlan, present: &[(Introduction, Option<MemberReport
     let lists = [&plan.absent, &plan.absent_learners, &plan.moved, &plan.moved_keepers];
     // Whatever else the disks have is then a deposed leader's, which a commit rules out. A second branch may be a commit (K6).
     let answers = answers_of(present);
-    let needs_no_era = best_chain(highest_trim(&answers), &answers).end() == plan.forced_recovery.chain.end()
+    // A leap that a majority may have forgotten would be made again, and its gap could end below the revisions of the first.
+    let voters = plan.forced_recovery.configuration.voters();
+    let needs_no_era = !who(&answers, |it| it.term_may_be_old).has_majority_of(voters)
+        && best_chain(highest_trim(&answers), &answers).end() == plan.forced_recovery.chain.end()
         && plan.branches.len() <= 1
         && plan.supplanted.is_none()
         && lists.iter().all(|names| names.is_empty())

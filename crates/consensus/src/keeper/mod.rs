@@ -166,9 +166,7 @@ impl Keeper {
     /// News of the connection to `peer`.
     pub fn handle_link(&mut self, peer: Member, link: Link) {
         if link == Link::Up {
-            // The leader may be one that joined while this keeper was away.
-            let [_, newest] = self.state.configurations.ranks();
-            self.send(peer, Body::Note(Note::KnowsMembersAt(newest)));
+            self.ask_for_members(peer);
         } else if self.leader.take_if(|following| following.leader == peer).is_some() {
             self.keep_noted_commit();
         }
@@ -188,7 +186,12 @@ impl Keeper {
         match message.body {
             Body::Request { round, receiver, request } if self.is_fresh(now, from, receiver, &request) => {
                 let (reply, work) = match request {
-                    Request::Survey { .. } => (self.tail(held).into(), None),
+                    Request::Survey { .. } => {
+                        if self.leader(now).is_none() {
+                            self.ask_for_members(from);
+                        }
+                        (self.tail(held).into(), None)
+                    }
                     Request::KeepTerm if self.disk != KeeperDisk::Failed => {
                         self.state.raise_term(message.term);
                         (Reply::Kept(Box::new(self.kept(None))), None)
@@ -370,6 +373,12 @@ impl Keeper {
             }
         }
         false
+    }
+
+    /// The leader, or a voter that awaits this keeper, may be one that joined while it was away.
+    fn ask_for_members(&mut self, peer: Member) {
+        let [_, newest] = self.state.configurations.ranks();
+        self.send(peer, Body::Note(Note::KnowsMembersAt(newest)));
     }
 
     fn hear_of_members(&mut self, theirs: Configurations) {

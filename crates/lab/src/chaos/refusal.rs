@@ -186,14 +186,19 @@ impl Trial<'_> {
         self.tally("forced recovery");
         self.announce("caulk recover --accept-loss");
         let endpoints = self.cluster.endpoints().join(",");
-        let recover = ["recover", "--accept-loss", "--endpoints", &endpoints];
-        let mut output = caulk(recover)?;
+        // A keeper may still be disabled, and no acknowledged write may depend on that one.
+        let keepers = self.cluster.keepers().into_iter();
+        let gone = Vec::from_iter(keepers.map(|keeper| format!("--gone={}", self.cluster[keeper].name)));
+        let recover = ["recover", "--accept-loss", "--endpoints", &endpoints]
+            .into_iter()
+            .chain(gone.iter().map(String::as_str));
+        let mut output = caulk(recover.clone())?;
         // Somebody here has every commit, so the highest branch is the true one. That is printed first.
         let printed = String::from_utf8_lossy(&output.stdout).into_owned();
         if let Some(branch) =
             printed.lines().find_map(|line| line.strip_prefix("Branch")?.split_whitespace().next())
         {
-            output = caulk(recover.into_iter().chain(["--keep", branch]))?;
+            output = caulk(recover.chain(["--keep", branch]))?;
         }
         ensure!(output.status.success(), "caulk recover failed: {}", String::from_utf8_lossy(&output.stderr));
         self.clients.wait_for_write()
