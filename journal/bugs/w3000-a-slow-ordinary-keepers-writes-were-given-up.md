@@ -3,7 +3,7 @@
 **Status: fixed.** The fix of [W2449](w2449-a-slow-backstop-caused-a-false-report.md) left it, as its author noted.
 
 **How it showed.** Three voters committed a write with two ordinary keepers, and dropped it in a blackout. One keeper knew of the commit, and only the other, which was slow, had the entry.
-The voters reported a certain loss, and `caulk recover --accept-loss` gave the write up.
+The voters reported a certain loss, and `caulk recover --accept-loss` gave the write up. On real processes, with both keepers frozen, it gave up 100 acknowledged writes. It now refuses, and keeps them all once the keepers answer.
 
 **Cause.** A survey did not wait for an ordinary keeper once a known commit was missing, so that a dead keeper would hide no loss. And the command only listed a silent keeper in its plan.
 
