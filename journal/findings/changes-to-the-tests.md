@@ -1358,7 +1358,7 @@ Four harsh seeds failed by the oracle's fault. Each change accepts a refusal tha
 | 932004418, 932004930 | A disk that had really dropped syncs was on record when a second outage began. The oracle knew of a record only if it found the file at the next start | `a_disk_on_record_counts_when_a_sync_fails` |
 
 Since [W3000](../bugs/w3000-a-slow-ordinary-keepers-writes-were-given-up.md), `caulk-lab chaos` names its keepers in `--gone`, and the audit names those that it has switched off. Both then demand what they did before.
-`keepers/old_images_of_all_five_are_reported` is **looser by that fix.** It demanded a report while one keeper was down. It now demands a wait for that keeper, with no write, and then the same report.
+`keepers/old_images_of_all_five_are_reported` is **looser by that fix.** It demanded a report while one keeper was down. It now demands a wait for that keeper, with no write, and then the same report. So does the unit test `a_keeper_shows_up_old_images_of_all_five`.
 Since [H3002](../bugs/h3002-a-keeper-asked-only-once-who-the-members-are.md), a keeper on an empty directory learns who the members are, and so says `serving` in four scripts. The voters still wait for its disk.
 
 A reading of release 0.4 named three more looser checks of losses and refusals, which were left.

@@ -262,6 +262,7 @@ fn a_blackout_that_leaves_a_sign_of_its_loss_is_reported() {
 #[test]
 fn by_default_no_blackout_loses_a_write_in_silence() {
     let ragged = simulate_under(Report, WithKeepers::Sometimes, Climate::Ragged, 0, 150);
+    ceilings::check(&ragged);
     reach(&ragged, &["ragged shutdowns", "forced recoveries that kept the history, and gave up a commit"]);
     ceilings::check(&simulate_under(Report, WithKeepers::Sometimes, Climate::Aftermath, 0, 100));
 }

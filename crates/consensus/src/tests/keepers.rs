@@ -316,9 +316,12 @@ fn void_records_are_cleared_only_if_every_keeper_speaks_for_all_its_runs() {
 fn a_keeper_shows_up_old_images_of_all_five() {
     let keeper = tail(SECOND, 1).map(|tail| Tail { end: e(9), commit: e(9), ..tail });
     for mark in [Mark::None, Mark::Stopped] {
-        let verdict =
-            Survey::with(Records { mark, ..of(both()) }).verdict([2; 5].map(whole), [keeper.clone(), None]);
-        assert_eq!(verdict, lost(3, Some(9), true, LossCause::Written(members(&[6]))));
+        let survey = Survey::with(Records { mark, ..of(both()) });
+        let verdict = |other| survey.verdict([2; 5].map(whole), [keeper.clone(), other]);
+        assert_eq!(verdict(tail(SECOND, 1)), lost(3, Some(9), true, LossCause::Written(members(&[6]))));
+        // W3000: the other may have those entries. Marks show that it was sent none.
+        let is_awaited = verdict(None) == Verdict::Waiting(members(&[7]));
+        assert!(if mark == Mark::None { is_awaited } else { verdict(None) == verdict(tail(SECOND, 1)) });
     }
 }
 
