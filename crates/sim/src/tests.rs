@@ -270,6 +270,7 @@ fn by_default_no_blackout_loses_a_write_in_silence() {
 #[test]
 fn by_default_mixed_faults_keep_the_promises() {
     let report = simulate_under(Report, WithKeepers::Sometimes, Climate::Usual, 0, 200);
+    ceilings::check(&report);
     reach(&report, &["forced recoveries that kept the history", "clean stops"]);
 }
 
