@@ -199,7 +199,8 @@ fn write_fixtures() -> Result<()> {
 
 fn write_ceilings() -> Result<()> {
     let mut test = cargo(["test", "--quiet", "--release", "--locked", "--package=caulk-sim", "--lib", "--"]);
-    test.arg("tests::fixed_seeds_").env("UPDATE_CEILINGS", "1");
+    test.args(["tests::fixed_seeds_", "tests::by_default_", "tests::a_blackout_that_leaves"])
+        .env("UPDATE_CEILINGS", "1");
     run(test)
 }
 
