@@ -61,7 +61,7 @@ The entries assume that you know Raft and etcd, and these six things.
 - [Moving a member: `caulk replace`, and who may connect](moving-a-member.md)
 - [Upgrades: one version in the log, and a stamp on every message](upgrades.md)
 - [Migrating a cluster of version 1 or 2 in place](migrating-in-place.md)
-- [Old programs beside 0.5: three things that were left](old-programs-beside-0-5.md)
+- [Old programs beside 0.5: two things that were left](old-programs-beside-0-5.md)
 - [One protocol: the rules of versions 1 and 2 are deleted](one-protocol.md)
 
 ## Repair, and the way out of a refusal
