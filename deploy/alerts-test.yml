@@ -79,6 +79,56 @@ tests:
         eval_time: 15m
         exp_samples:
           - { labels: '{cluster="short", rack="b"}', value: 1 }
+  - name: a hold hides no rack's danger that comes of a dead voter
+    interval: 1m
+    input_series:
+      - { series: 'caulk_counts{cluster="keeper", instance="n0", rack="a"}', values: 1x20 }
+      - { series: 'caulk_counts{cluster="keeper", instance="n1", rack="b"}', values: 1x20 }
+      - { series: 'caulk_voters{cluster="keeper", instance="n0"}', values: 3x20 }
+      - { series: 'caulk_takes_writes{cluster="keeper", instance="n0"}', values: 1x20 }
+      - { series: 'caulk_held{cluster="keeper", instance="n0", target="k1"}', values: 1x20 }
+      - { series: 'caulk_keeper_counts{cluster="keeper", instance="n0", keeper="k", target="k1"}', values: 1x20 }
+      - { series: 'caulk_counts{cluster="voter", instance="n0", rack="a"}', values: 1x20 }
+      - { series: 'caulk_counts{cluster="voter", instance="n1", rack="b"}', values: 1x20 }
+      - { series: 'caulk_voters{cluster="voter", instance="n0"}', values: 3x20 }
+      - { series: 'caulk_takes_writes{cluster="voter", instance="n0"}', values: 1x20 }
+      - { series: 'caulk_held{cluster="voter", instance="n0", target="n1"}', values: 1x20 }
+    promql_expr_test:
+      - expr: count by (cluster) (ALERTS{alertname="CaulkRackOutageWouldStop", alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{cluster="keeper"}', value: 2 }
+          - { labels: '{cluster="voter"}', value: 2 }
+  - name: a leader that is no target pages someone if its followers hold entries that it does not commit
+    interval: 10s
+    input_series:
+      - { series: 'caulk_takes_writes{cluster="stuck", instance="n1"}', values: 0x20 }
+      - { series: 'etcd_server_has_leader{cluster="stuck", instance="n1"}', values: 1x20 }
+      - { series: 'etcd_server_is_leader{cluster="stuck", instance="n1"}', values: 0x20 }
+      - { series: 'etcd_server_proposals_committed_total{cluster="stuck", instance="n1"}', values: 5x20 }
+      - { series: 'caulk_last_index{cluster="stuck", instance="n1"}', values: 6x20 }
+      - { series: 'caulk_takes_writes{cluster="idle", instance="n1"}', values: 0x20 }
+      - { series: 'etcd_server_has_leader{cluster="idle", instance="n1"}', values: 1x20 }
+      - { series: 'etcd_server_is_leader{cluster="idle", instance="n1"}', values: 0x20 }
+      - { series: 'etcd_server_proposals_committed_total{cluster="idle", instance="n1"}', values: 5x20 }
+      - { series: 'caulk_last_index{cluster="idle", instance="n1"}', values: 5x20 }
+    promql_expr_test:
+      - expr: count by (alertname, cluster) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - { labels: '{alertname="CaulkTakesNoWrites", cluster="stuck"}', value: 1 }
+  - name: a fleet's cluster is missed however long it has been gone, and so is a healer that has never run
+    interval: 1m
+    input_series:
+      - { series: 'up{job="caulk", cluster="there", instance="n1", heal="on"}', values: 1x20 }
+      - { series: 'caulk_backup_interval_seconds{cluster="there"}', values: 600x20 }
+      - { series: 'caulk_backup_interval_seconds{cluster="gone"}', values: 600x20 }
+    promql_expr_test:
+      - expr: count by (alertname, cluster) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="CaulkClusterGone", cluster="gone"}', value: 1 }
+          - { labels: '{alertname="CaulkNoHealer"}', value: 1 }
   - name: a silent machine is named once, with the length of its silence
     interval: 1m
     input_series:
@@ -233,6 +283,8 @@ tests:
   - name: a backup may be slow, but not be missed
     interval: 1m
     input_series:
+      - { series: 'up{job="caulk", cluster="stuck"}', values: 1x60 }
+      - { series: 'up{job="caulk", cluster="slow"}', values: 1x60 }
       - { series: 'caulk_backup_timestamp_seconds{cluster="stuck"}', values: 0x60 }
       - { series: 'caulk_backup_timestamp_seconds{cluster="slow"}', values: 0x25 1500x25 3000x10 }
       - { series: 'caulk_backup_interval_seconds{cluster="stuck"}', values: 600x60 }

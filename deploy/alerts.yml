@@ -50,14 +50,18 @@ groups:
           summary: "Cluster {{ $labels.cluster }} has {{ $labels.instance }} on a disk that drops synced writes."
           action: "Make its write cache safe. Then delete `drops-syncs` from one data directory on it, and restart that member."
       - alert: CaulkTakesNoWrites
-        # Only the leader reports that it takes writes. If that is no target, its followers' word stands until their requests fail.
+        # Only the leader reports that it takes writes. If that is no target, its followers' word stands until they have
+        # failed requests or waiting entries, and commit nothing.
         expr: >-
           max by (cluster) (caulk_takes_writes) == 0
           unless max by (cluster) (caulk_loss) == 1
           unless (
             max by (cluster) (etcd_server_has_leader) > max by (cluster) (etcd_server_is_leader)
             unless (
-              max by (cluster) (increase(etcd_server_proposals_failed_total[1m])) > 0
+              (
+                max by (cluster) (increase(etcd_server_proposals_failed_total[1m])) > 0
+                or max by (cluster) (caulk_last_index offset 1m > etcd_server_proposals_committed_total)
+              )
               unless max by (cluster) (increase(etcd_server_proposals_committed_total[1m])) > 0
             )
           )
@@ -103,11 +107,18 @@ groups:
           summary: "Nothing has answered on {{ $labels.machine }}, in rack {{ $labels.rack }}, for at least {{ $value | humanizeDuration }}."
           action: "Bring it back, or follow the steps for a dead machine in the fleet's runbook."
       - alert: CaulkRackOutageWouldStop
+        # Holds silence it only if every voter counts or is held.
         expr: >-
           2 * (
             sum by (cluster) (caulk_counts{rack!=""}) - on (cluster) group_right sum by (cluster, rack) (caulk_counts{rack!=""} == 1)
           ) <= on (cluster) group_left max by (cluster) (caulk_voters and on (cluster, instance) caulk_takes_writes == 1)
-          unless on (cluster) caulk_held
+          unless on (cluster) (
+            count by (cluster) (
+              label_replace(caulk_counts == 1 unless on (cluster, instance) caulk_is_keeper == 1, "target", "$1", "instance", "(.+)")
+              or on (cluster, target) max by (cluster, target) (caulk_held unless on (cluster, target) caulk_keeper_counts)
+            ) >= max by (cluster) (caulk_voters and on (cluster, instance) caulk_takes_writes == 1)
+            and on (cluster) caulk_held
+          )
         for: 10m
         labels: { severity: warning }
         annotations:
@@ -124,11 +135,14 @@ groups:
           summary: "Cluster {{ $labels.cluster }} has a voter that Prometheus has not found for ten minutes."
           action: "`caulk status` names it. See why its pod is not running, or give Prometheus the new targets."
       - alert: CaulkClusterGone
-        expr: max by (cluster) (max_over_time(up{job="caulk"}[1d])) unless max by (cluster) (up{job="caulk"})
+        # It lasts beyond the day for a cluster that `caulk fleet backup` still has in its lock.
+        expr: >-
+          max by (cluster) (max_over_time(up{job="caulk"}[1d]) or caulk_backup_interval_seconds)
+          unless max by (cluster) (up{job="caulk"})
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "Cluster {{ $labels.cluster }} had members within the last day, and Prometheus now finds none."
+          summary: "Cluster {{ $labels.cluster }} is expected, and Prometheus finds none of its members."
           action: "See why its pods are not running. If it was deleted on purpose, silence this for a day."
       - alert: CaulkMemberNotServing
         expr: caulk_state{state="serving"} == 0 unless on (cluster, instance) label_replace(max by (cluster, target) (caulk_held), "instance", "$1", "target", "(.+)")
@@ -196,7 +210,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Cluster {{ $labels.cluster }} has no spare {{ $labels.role }} left, so its next death will not be healed."
-          action: "Retire the dead machines, run `caulk fleet plan --write`, and hand out the lock."
+          action: "If a spare is down, start it. Otherwise retire the dead machines, run `caulk fleet plan --write`, and hand out the lock."
       - alert: CaulkNotHealed
         expr: max by (cluster) (caulk_heal_overdue and on (instance) time() - caulk_heal_timestamp_seconds < 600) == 1
         for: 1h
@@ -205,7 +219,8 @@ groups:
           summary: "Cluster {{ $labels.cluster }} has had a member due for healing for an hour."
           action: "`caulk fleet heal` says what it waits for."
       - alert: CaulkNoHealer
-        expr: time() - max(caulk_heal_timestamp_seconds) > 600
+        # `caulk fleet render prometheus` sets the label `heal`, for a healer that has never written its file.
+        expr: time() - (max(caulk_heal_timestamp_seconds) or 0 * max(up{job="caulk", heal="on"})) > 600
         for: 5m
         labels: { severity: warning }
         annotations:

@@ -51,6 +51,7 @@ machines' names and has every machine that has been silent for half of `after`. 
 
 Only the leader's says that a member is silent. The healer's own view can only hold a step back. A rack is dark unless half of its machines with members have been
 heard for `after`. The first rule asked only whether they were heard now, and would have replaced the machines that boot last when a rack returns.
+A rack with [only one such machine](bugs/h3104-a-machine-alone-in-its-rack-is-never-healed.md) is never dark. A healer [adds up](bugs/h3103-changing-leaders-keep-a-heal-from-beginning.md) the words of successive leaders.
 
 ### The last copy
 
@@ -58,8 +59,7 @@ heard for `after`. The first rule asked only whether they were heard now, and wo
 its `verified` from then. Now a learner begins a first pass anew once it has the whole log, in each tenure. The healer also checks that the learner's own log shows
 its present tenure. Fetching makes the other voters read every entry, so damage that nobody had read stops the cluster before anything is removed.
 
-What is left is damage that strikes every copy, the spare's too, between the spare's reading and the removal. That is seconds, unless something else holds the removal
-up. The healer then asks that the spare's scrubber is not overdue.
+A removal can be held up for hours after that. So the spare [reads everything again](bugs/l3100-a-heal-trusts-an-old-reading.md) just before it.
 
 ### Old locks
 
@@ -93,10 +93,10 @@ An idle spare had 25 MB, and took 1.5% of a core in redialling. After 30 refusal
 
 ## Not done
 
-- With five voters in three racks, the only place for the spare is the keepers' rack. After a heal that rack's outage slows writes, and no plan moves the keepers.
-- A new leader counts silence from its election, so a cluster that changes leaders more often than `after` is not healed. `CaulkLeaderChanges` covers that.
-- A disk that hangs under a process that still answers with no error is left to a person.
+- With five voters in three racks, the only place for the spare is the keepers' rack. After a heal that rack's outage slows writes, and no plan moves the keepers. A plan could, but
+  healers leave a cluster alone while its keepers are to change. So a plan that only adds machines would stop healing until somebody had run `apply`.
+- A spare serves once. A second would double the idle processes, and the alert for a used one leaves a person a night to plan.
 - Nothing limits how many spares on one machine copy at once, but for that machine's budget for its disk.
-- A spare that dies between the old voter's removal and its own promotion leaves four voters and a dead learner. The alerts say so, and a person must plan twice.
-- `hold` refuses every machine of a cluster that has a spare as a learner, so a hold cannot stop a heal that has begun.
-- Spares are no scrape targets and no endpoints, so a healed voter is neither until the next plan.
+- A spare that dies between the old voter's removal and its own promotion leaves four voters and a dead learner. The alerts say so, and a person must plan.
+- The spare's own machine cannot be held during its heal.
+- Spares are no scrape targets and no endpoints, so a healed voter is neither until the next plan. No check compares a blank spare's settings or certificate with the lock.

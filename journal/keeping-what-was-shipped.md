@@ -33,6 +33,9 @@ Four failed within three seeds. Unverified backups passed 20, since the names an
 
 A wrong guess was that asking the lock's members is enough once a person has chosen a folder. With `--serial 0` and an old lock, the restored cluster went unasked.
 
+Two more suspicions were settled by reading `lineage.rs`, and not staged. A forgotten cluster's `NAME@SERIAL` in the copy is not preferred to a new cluster of that name: the new one's folder ends
+later, so the restore asks for `--serial`. And a serial that has run ahead of the clock does not send `--at` to the predecessor, since a folder begins with its first backup if that is earlier.
+
 ## What is left
 
 - `archive.extent` is the one name that is shipped again and again. If two machines ship one cluster at once, it speaks for the last of them, and the loss of the other's newest file from the copy goes untold.

@@ -4,12 +4,13 @@ use prost::Message;
 use protox::prost_reflect::prost_types::field_descriptor_proto::Type;
 use std::path::PathBuf;
 
-const FILES: [&str; 8] = [
+const FILES: [&str; 9] = [
     "etcd/rpc.proto",
     "etcd/v3election.proto",
     "etcd/v3lock.proto",
     "grpc/health.proto",
     "caulk/backup.proto",
+    "caulk/disk.proto",
     "caulk/keepers.proto",
     "caulk/log.proto",
     "caulk/upgrade.proto",

@@ -83,14 +83,7 @@ work. Five lost their leader or their disk while they were being set up. In `mem
 stall delayed an election, so the outage struck 1 s after three members had recorded another as away. They then waited for the absent two.
 That is probably [K2](k02-the-absent-node-may-have-the-only-copy.md), since the record had not aged, but it was not confirmed.
 
-**Seen in random runs of the fleet's commands** at c6b479e7. None has a program of its own.
-
-- After a blackout just as a learner was added, `fleet recover` says to bring back that learner, which is running. `--without` gets past it.
-- After a lost lock and `--adopt`, the serial numbers begin again. So a newcomer refuses to start beside an old directory that was not deleted.
-- After a restore and `--adopt`, keepers get new directories on the same ports. So `apply` exits with 3 while the old processes run.
-
-**Seen once each** at that commit. A member of a cluster with the default token was started with a wrong one, and stayed refused after the flag was removed.
-And the elections of npm's etcd3 stalled. That did not come back in 123 kills of the leader, and it happened twice on etcd.
+**Seen once** at c6b479e7: the elections of npm's etcd3 stalled. That did not come back in 123 kills of the leader, and it happened twice on etcd.
 
 **From reading the fixes of L969 and W1190.** A voter that only holds older members back saves no report, so that may end with its evidence. The answers to its survey reach
 `consider_offer`, which might make a healthy leader resign. The fear that `caulk recover` would run while one voter is wiped and another is only rebooting was staged, in

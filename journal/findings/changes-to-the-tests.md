@@ -1366,3 +1366,10 @@ A reading of release 0.4 named three more looser checks of losses and refusals, 
 - After seed 9100003159, a wait for a keeper's disk was also accepted where the cluster had another reason to refuse. A person is needed either way, and it excuses no lost write.
 - The model takes a former voter's report for no trace of a commit. No survey waits for such a node, so no rule could rely on it.
 - A check of promise 2 goes by the words of two reports. To reword either fails a script, and to reword the one about dropped syncs also fails the fixed seeds.
+
+## The fleet's open bugs
+
+Eight programs moved to `bug-tests/fixed`: H2710, H2712, H2714, H2716, W2717, W2718, W2719 and W2740. Five of them now wait longer for the right outcome, 90 s or 30 s, since a busy machine must not fail them.
+Without their fixes that outcome never comes.
+
+"A backup may be slow, but not be missed", in `deploy/alerts-test.yml`, gives its two clusters a target each. Without one they would now be gone ([W3110](../bugs/w3110-four-alerts-stayed-silent.md)).

@@ -486,6 +486,12 @@ impl Message {
         matches!(self.body, Body::Reply { .. })
     }
 
+    /// Whether it is the reply of a keeper whose disk has failed, or is full.
+    pub fn is_from_a_useless_keeper(&self) -> bool {
+        let Body::Reply { reply, .. } = &self.body else { return false };
+        matches!(reply, Reply::Kept(kept) | Reply::KeptBehindGate(kept) | Reply::KeptOnSafeDisk(kept, _) if !kept.takes_entries)
+    }
+
     /// An entry that the sender has committed, if this is a leader's message that names one.
     pub fn commit(&self) -> Option<EntryId> {
         match &self.body {

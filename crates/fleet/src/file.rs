@@ -115,6 +115,19 @@ impl FleetFile {
         if read(rack, expand)? != [&*rack.value] || rack.value.len() > MAX_NAME_BYTES {
             return Err(Refusal::at(line, "give each rack one short name, on a line of its own"));
         }
+        let mut racks = self.hosts.values().map(|it| &it.rack);
+        if let Some(other) = racks.find(|it| **it != rack.value && it.eq_ignore_ascii_case(&rack.value)) {
+            return Err(Refusal::at(
+                line,
+                format!("{} and {other} would be two racks: spell them alike", rack.value),
+            ));
+        }
+        if !hosts.is_as_written {
+            return Err(Refusal::at(
+                line,
+                format!("YAML reads this machine as {}: put it in quotes", hosts.text),
+            ));
+        }
         for name in expand(&hosts.text).map_err(|cause| Refusal::at(line, cause))? {
             let host = Host { line, rack: rack.value.clone(), retired: None, is_power_safe: false };
             // Two spellings of one host would pass for two machines.
@@ -173,11 +186,9 @@ impl FleetFile {
         let (mut settings, mut lines) = (Settings::new(), BTreeMap::new());
         for (name, value) in common.0.iter().chain(&cluster.settings.0) {
             read(name, flags::check_settable)?;
-            if name.value == flags::TOKEN && !value.is_as_written {
-                return Err(Refusal::at(
-                    line(name),
-                    format!("YAML reads this token as {}: put it in quotes", value.text),
-                ));
+            if !value.is_as_written && server.takes_text(&name.value) {
+                let cause = format!("YAML reads this {} as {}: put it in quotes", name.value, value.text);
+                return Err(Refusal::at(line(name), cause));
             }
             settings.insert(name.value.clone(), value.text.clone());
             lines.insert(name.value.clone(), line(name));
@@ -258,6 +269,8 @@ fn backups(
     let seconds = |text: &str| {
         Some(server.seconds(text)?).filter(|&it| it > 0).ok_or("expected a second or more".to_owned())
     };
+    let keep_s = keep.map_or(Ok(24 * HOUR), |word| read(&word, seconds))?;
+    let seconds = |text: &str| seconds(without_months(text)?);
     let time = |word: Option<Word>, default| word.map_or(Ok(default), |word| read(&word, seconds));
     let changes_s = changes.map(|word| read(&word, seconds)).transpose()?;
     let ship = match (ship, ship_every) {
@@ -268,19 +281,30 @@ fn backups(
         }
         (Some(command), every) => Some(Shipping { command: command.value, every_s: time(every, 300)? }),
     };
-    Ok(Backups { to: to.value, every_s: time(full, HOUR)?, keep_s: time(keep, 24 * HOUR)?, changes_s, ship })
+    Ok(Backups { to: to.value, every_s: time(full, HOUR)?, keep_s, changes_s, ship })
 }
 
 fn heal(WrittenHeal { after, machines }: WrittenHeal, server: &dyn Server) -> Result<Heal, Refusal> {
     let seconds = |text: &str| {
         let too_short = || format!("expected {LEAST_SILENCE} seconds or more");
-        Some(server.seconds(text)?).filter(|&it| it >= LEAST_SILENCE).ok_or_else(too_short)
+        Some(server.seconds(without_months(text)?)?).filter(|&it| it >= LEAST_SILENCE).ok_or_else(too_short)
     };
     let number = |text: &str| text.parse().ok().filter(|&it| it > 0).ok_or("expected 1 or more".to_owned());
     Ok(Heal {
         after_s: after.map_or(Ok(HOUR / 2), |word| read(&word, seconds))?,
         machines: machines.map_or(Ok(1), |word| read(&word, number))?,
     })
+}
+
+fn without_months(time: &str) -> Result<&str, String> {
+    if time.contains('M') { Err("M means months. Write m for minutes".into()) } else { Ok(time) }
+}
+
+/// A key with nothing after it would otherwise pass for one that is left out, and turn off what it names.
+fn given<'de, D: Deserializer<'de>, T: Deserialize<'de>>(deserializer: D) -> Result<Option<T>, D::Error> {
+    let missing =
+        || serde::de::Error::custom("a value is missing. Write {} for the defaults, or leave the key out");
+    Option::deserialize(deserializer)?.map(Some).ok_or_else(missing)
 }
 
 fn line<T>(spanned: &Spanned<T>) -> u64 {
@@ -303,7 +327,9 @@ struct Written {
     #[serde(rename = "power-safe")]
     power_safe: Option<Spanned<Value>>,
     tls: Option<Tls>,
+    #[serde(default, deserialize_with = "given")]
     backups: Option<WrittenBackups>,
+    #[serde(default, deserialize_with = "given")]
     heal: Option<WrittenHeal>,
     #[serde(default)]
     settings: Entries<Value>,

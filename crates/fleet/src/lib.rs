@@ -43,6 +43,8 @@ pub trait Server {
     fn seconds(&self, text: &str) -> Result<u64, String>;
     /// An error names the setting at fault as a flag, with its dashes.
     fn profile(&self, settings: &Settings) -> Result<Profile, String>;
+    /// Whether this setting is a name or a path, in which `007` is not `7`.
+    fn takes_text(&self, setting: &str) -> bool;
 }
 
 /// What some settings come to for a member.

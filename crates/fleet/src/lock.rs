@@ -447,6 +447,13 @@ fn damaged(cause: impl std::fmt::Display) -> String {
     )
 }
 
+impl Tls {
+    pub fn paths(&self) -> impl Iterator<Item = &String> {
+        let peers = self.peers.iter().flat_map(|it| [&it.ca, &it.cert, &it.key]);
+        [&self.ca, &self.cert, &self.key].into_iter().chain(peers).chain(&self.monitoring_ca)
+    }
+}
+
 impl Restored {
     /// What becomes of a token, or of the name of a folder.
     pub fn mark(&self, name: &str) -> String {

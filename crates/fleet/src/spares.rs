@@ -13,6 +13,12 @@ pub struct Roll {
     pub keepers: Vec<String>,
 }
 
+impl Roll {
+    fn has_member(&self, address: &String) -> bool {
+        self.voters.contains(address) || self.learners.contains(address)
+    }
+}
+
 impl Cluster {
     pub fn spare_voter(&self) -> Option<&Member> {
         self.spares.iter().find(|it| it.keeper.is_none())
@@ -49,7 +55,7 @@ impl Lock {
     pub fn record_heals(&mut self, name: &str, roll: &Roll) -> bool {
         let mut cluster = self.clusters[name].clone();
         let is_in = |list: &[String], it: &Member| list.contains(&self.peer_url(it));
-        let is_gone = |it: &&Member| !is_in(&roll.voters, it) && !is_in(&roll.learners, it);
+        let is_gone = |it: &&Member| !roll.has_member(&self.peer_url(it));
         // A plan that knew nothing of the heal may have meant the spare for a member that is still there.
         let is_misplanned = |it: &&Member| cluster.predecessors(it).all(|old| !is_gone(&old));
         let mut newcomers = cluster.spare_voter().into_iter().chain(cluster.arriving().filter(is_misplanned));
@@ -84,5 +90,36 @@ impl Lock {
             cluster.keepers.insert(0, Member { keeper: Some(Stage::Added), ..new });
         }
         self.clusters.insert(name.into(), cluster.clone()) != Some(cluster)
+    }
+
+    /// Ends each move whose newcomer votes, and whose predecessors have gone.
+    pub fn record_moves(&mut self, name: &str, roll: &Roll) {
+        let mut cluster = self.clusters[name].clone();
+        for new in self.clusters[name].arriving().filter(|it| roll.voters.contains(&self.peer_url(it))) {
+            if self.clusters[name].predecessors(new).all(|old| !roll.has_member(&self.peer_url(old))) {
+                cluster.finish_move(&new.machine);
+            }
+        }
+        self.clusters.insert(name.into(), cluster);
+    }
+
+    /// If the spare's host is given up after a heal has removed the old voter, and before the spare votes, no healer can go on. This
+    /// enters that heal as a move, so that a plan replaces both.
+    pub fn record_failed_heal(&mut self, name: &str, roll: &Roll, is_given_up: impl Fn(&str) -> bool) {
+        let cluster = &self.clusters[name];
+        let is_stuck = |it: &&Member| {
+            roll.learners.contains(&self.peer_url(it)) && is_given_up(&self.machine_of(it).host)
+        };
+        let gone = Vec::from_iter(cluster.planned().filter(|it| !roll.has_member(&self.peer_url(it))));
+        if let (Some(spare), [old]) = (cluster.spare_voter().filter(is_stuck), &gone[..]) {
+            let mut cluster = cluster.clone();
+            cluster.spares.retain(|it| it != spare);
+            cluster.members.push(Member {
+                rank: old.rank,
+                replaces: Some(old.machine.clone()),
+                ..spare.clone()
+            });
+            self.clusters.insert(name.into(), cluster);
+        }
     }
 }

@@ -215,6 +215,15 @@ impl Node {
         }
     }
 
+    /// Begins the scrubber's first pass again, so that [`Status::verified`] speaks of the disk as it is from now on. Returns how many
+    /// passes have ended, unless the node has no log to read.
+    pub fn verify_anew(&mut self) -> Option<u64> {
+        match &mut self.0 {
+            Kind::Full(replica, _) => replica.verify_anew(),
+            Kind::Keeper(_) => None,
+        }
+    }
+
     /// What the machine has on record of this node's disk. The file `drops-syncs` must already be there, or gone, to match.
     pub fn handle_disk_record(&mut self, record: crate::DiskRecord) {
         match &mut self.0 {

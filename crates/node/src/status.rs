@@ -143,6 +143,8 @@ pub struct Status {
     pub awaits_gates: bool,
     /// Its own disk has no room for the log to grow, or for a checkpoint that it needs. Or too few of the cluster's have.
     pub disk_full: bool,
+    /// It has been waiting for its disk for seconds, so the rest of this status is as old.
+    pub disk_hangs: bool,
     /// The oldest entry that is retained.
     pub first_index: u64,
     /// The end of its log.
@@ -288,7 +290,7 @@ impl MemberStatus {
     }
 }
 
-/// Whether a member or a keeper answers its leader. One whose disk has failed does not.
+/// Whether a member or a keeper answers its leader. One whose disk has failed does not, nor does a keeper that is full.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Contact {
     /// It does now.

@@ -61,9 +61,14 @@ impl Hints {
     ) {
         loop {
             tokio::time::sleep(PAUSE).await;
-            let hints =
-                Hints { addresses: names.all(), token: token.clone(), client_urls: handle.all_client_urls() };
-            if hints == self {
+            // A new token may be a mistake, which must end with its flag. So it is kept only once the cluster has let it in.
+            let is_accepted =
+                self.token == token || self == Hints::default() || handle.status().await.leader.is_some();
+            let token = if is_accepted { token.clone() } else { self.token.clone() };
+            let hints = Hints { addresses: names.all(), token, client_urls: handle.all_client_urls() };
+            if hints == self && !is_accepted {
+                continue;
+            } else if hints == self {
                 tokio::select! {
                     () = names.changed() => {}
                     () = handle.client_urls_changed() => {}

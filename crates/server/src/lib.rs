@@ -47,7 +47,7 @@ mod tls;
 pub use about::token_digest;
 pub use api::is_change_error;
 pub use handle::{Audience, Handle, HeaderInfo, WatchReceiver, WatchSender};
-pub use host::process;
+pub use host::{missing_mount, process};
 pub use net::Stream;
 pub use restore::{RestoreArgs, Restored, check_restored, load_etcds_snapshot, restore};
 pub use serve::{open_data_dir, open_memo, serve};

@@ -6,7 +6,7 @@ use crate::status::keepers::could_help;
 use crate::status::{Condition, Report, diagnose, look};
 use anyhow::{Context, Result};
 use caulk_fleet::{Cluster, Founding, Lock, Member, Selection, Stage, Tls};
-use caulk_node::{KeeperStatus, MemberKind, MemberStatus, State, Status};
+use caulk_node::{Damage, KeeperStatus, MemberKind, MemberStatus, State, Status};
 use caulk_server::dial::{DialArgs, Login};
 use caulk_server::units::parse_duration;
 use caulk_server::{Url, token_digest};
@@ -62,7 +62,7 @@ pub struct Seen<'a> {
     pub lock: &'a Lock,
     pub name: &'a String,
     pub cluster: &'a Cluster,
-    /// One for each of its members.
+    /// One for each of its members, and for the spare voter while a heal is taking that in.
     pub answers: Vec<(&'a Member, Result<Status, String>)>,
     /// And for each of its keepers.
     pub keepers: Vec<(&'a Member, Result<Status, String>)>,
@@ -145,6 +145,28 @@ pub fn is_own(lock: &Lock, name: &str, member: &Member, status: &Status) -> bool
             && status.token_digest == token_digest(&lock.token_of(name))
 }
 
+/// Whether `status` has a member or a keeper at `address`.
+pub fn lists(status: &Status, address: &str) -> bool {
+    status.members.iter().any(|it| it.address == address)
+        || status.keepers.iter().any(|it| it.address == address)
+}
+
+/// A member that has been removed may still list itself. If it has led, its log may also be the longest, but ends in an earlier term.
+pub fn best_informed<'a>(members: impl Iterator<Item = &'a Status>) -> Option<&'a Status> {
+    members.max_by_key(|status| (status.last_term, status.last_index))
+}
+
+/// Whether the process says that its disk fails or hangs.
+pub fn has_a_bad_disk(status: &Status) -> bool {
+    status.disk_hangs || status.damage.iter().any(|it| matches!(it, Damage::Disk { .. }))
+}
+
+/// Whether a heal could use `spare`, by its own word. A replaced member that has come back keeps the ports which a later plan gave to that.
+pub async fn stands_by(asker: &Asker, lock: &Lock, name: &str, spare: &Member) -> bool {
+    let is_fit = |it: Status| !is_beside(spare, &it.data_dir) && !has_a_bad_disk(&it) && !it.disk_full;
+    ask(asker, lock, name, spare).await.is_ok_and(is_fit)
+}
+
 /// Members that gave no answer in `silent_in` are taken to give none now.
 async fn see_without<'a>(
     asker: &Asker,
@@ -160,13 +182,26 @@ async fn see_without<'a>(
         }
         (member, ask(asker, lock, name, member).await)
     };
-    let mut answers = join_all(cluster.everyone().map(ask)).await;
+    let (mut answers, keepers) =
+        tokio::join!(join_all(cluster.members.iter().map(ask)), join_all(cluster.keepers.iter().map(ask)));
+    let heard = || answers.iter().flat_map(|(_, status)| status);
+    let is_listed = |spare, word: Option<&Status>| word.is_some_and(|it| lists(it, &lock.peer_url(spare)));
+    // Without a leader, the spare may know more than any other that is left.
+    let may_be_in = |&spare: &&'a Member| {
+        is_listed(spare, best_informed(heard())) || cluster.is_founded() && !heard().any(|it| it.takes_writes)
+    };
+    if let Some(spare) = cluster.spare_voter().filter(may_be_in) {
+        let answer = ask(spare).await;
+        let own = answer.1.iter().filter(|it| it.last_index > 0 && !is_beside(spare, &it.data_dir));
+        if is_listed(spare, best_informed(heard().filter(|it| it.last_index > 0).chain(own))) {
+            answers.push(answer);
+        }
+    }
     // A newcomer that nobody has added yet is blank by design, and says nothing about the cluster.
     let belongs = |member: &Member| {
-        let (mut voters, address) =
-            (answers[..cluster.members.len()].iter().flat_map(|(_, status)| status), lock.peer_url(member));
+        let (mut voters, address) = (answers.iter().flat_map(|(_, status)| status), lock.peer_url(member));
         match member.keeper {
-            None if member.replaces.is_none() => true,
+            None if cluster.settled().any(|it| it == member) => true,
             None => voters
                 .any(|voter| voter.members.iter().any(|it| it.directory.is_some() && it.address == address)),
             Some(Stage::Added) => true,
@@ -175,7 +210,7 @@ async fn see_without<'a>(
             }
         }
     };
-    let counted = answers.iter().filter(|(member, _)| belongs(member));
+    let counted = answers.iter().chain(&keepers).filter(|(member, _)| belongs(member));
     let said = counted
         .clone()
         .map(|(member, status)| Answer { endpoint: client_url(lock, member), status: status.clone() });
@@ -184,7 +219,6 @@ async fn see_without<'a>(
     {
         node.member = Some(member.name.clone());
     }
-    let keepers = answers.split_off(cluster.members.len());
     Seen { lock, name, cluster, answers, keepers, report, selection: Selection::default() }
 }
 
@@ -284,6 +318,14 @@ impl<'a> Seen<'a> {
         self.leader().is_some_and(|(_, leader)| leader.members.len() == known)
     }
 
+    /// Those that vote by the leader's word, unless it has a member that the lock knows neither as such nor as the spare.
+    pub fn voters(&self) -> Option<Vec<&'a Member>> {
+        let records =
+            Vec::from_iter(self.answers.iter().filter_map(|&(it, _)| Some((it, self.record_of(it)?))));
+        let voters = records.iter().filter(|(_, record)| record.kind != MemberKind::Learner);
+        (records.len() == self.leader()?.1.members.len()).then(|| voters.map(|&(it, _)| it).collect())
+    }
+
     /// The cluster has a member that this lock has never had, as after the moves of a later one.
     pub fn has_outgrown_the_lock(&self) -> bool {
         self.is_the_one_meant()
@@ -291,9 +333,14 @@ impl<'a> Seen<'a> {
             && !(self.lock_knows_every_member() && self.lock_knows_every_keeper())
     }
 
-    /// A healer has begun with a spare, or has ended since the lock was brought up to date.
+    /// A healer has begun with a spare or made room for one, or has ended since the lock was brought up to date.
     pub fn is_being_healed(&self) -> bool {
-        self.cluster.spares.iter().any(|it| self.record_of(it).is_some() || self.keeper_record(it).is_some())
+        let Cluster { spares, keepers, .. } = self.cluster;
+        let is_removed = |it: &Member| it.keeper == Some(Stage::Added) && self.keeper_record(it).is_none();
+        spares.iter().any(|it| self.record_of(it).is_some() || self.keeper_record(it).is_some())
+            || self.cluster.spare_keeper().is_some()
+                && self.lock_knows_every_keeper()
+                && keepers.iter().any(is_removed)
     }
 
     pub fn lock_knows_every_keeper(&self) -> bool {

@@ -182,12 +182,7 @@ impl<'a> Remainder<'a> {
         if seen.is_of_another_lock() {
             return Err(Hindrance::other_directories());
         }
-        if !seen.lock_knows_every_member() {
-            return Err(Hindrance::strangers(seen));
-        }
-        let votes =
-            |member: &&Member| seen.record_of(member).is_some_and(|it| it.kind != MemberKind::Learner);
-        let voters = Vec::from_iter(seen.cluster.members.iter().filter(votes));
+        let voters = seen.voters().ok_or_else(|| Hindrance::strangers(seen))?;
         let stays = |keeper: &&Member| {
             seen.keeper_record(keeper).is_some_and(|it| !it.leaving) && !going.contains(keeper)
         };
@@ -214,14 +209,21 @@ impl<'a> Remainder<'a> {
             loses_backstop,
             has_window: has_window(&leader.settings),
         };
-        for member in voters.into_iter().filter(|member| !going.contains(member)) {
+        for member in voters.iter().copied().filter(|member| !going.contains(member)) {
             let doubt = match seen.heard().find(|(it, _)| *it == member) {
                 _ if holds.iter().any(|hold| hold.of == member) => "is held",
                 None => "does not answer",
+                // A healer may take it out again.
+                _ if seen.cluster.spares.contains(member)
+                    && voters.len() > seen.cluster.planned().count() =>
+                {
+                    "is a spare whose heal has not ended"
+                }
                 _ if seen.record_of(member).is_some_and(|it| it.kind != MemberKind::Voter) => {
                     "is joining or leaving"
                 }
                 Some((_, it)) if !it.counts || it.term != leader.term => "does not count yet",
+                Some((_, it)) if !it.loaded => "is loading its keys",
                 Some((_, it)) if it.disk_full || !it.damage.is_empty() => "has trouble with its disk",
                 Some((_, it)) if it.last_index < stored => "does not store new entries",
                 Some(_) => {

@@ -300,7 +300,7 @@ impl<'a> Part<'a> {
             return Ok(());
         }
         let is_awaited = |member| self.members.contains(&member) && !seen.is_barred_by_its_rack(member);
-        let others = Vec::from_iter(seen.cluster.everyone().filter(|member| !is_awaited(member)));
+        let others = Vec::from_iter(seen.cluster.processes().filter(|member| !is_awaited(member)));
         let mut own = Remainder::of(&seen, &[], &others, 0)?;
         if let Some(doubt) = own.doubts.pop().or(own.keeper_doubts.pop()) {
             return Err(Hindrance::for_now(doubt));

@@ -1,10 +1,10 @@
 //! `caulk fleet plan`: makes the next lock, and says what it changes.
 
 use super::blackouts::Blackouts;
-use super::census::{Reach, see};
+use super::census::{Reach, lists, see};
 use super::files::{Misuse, read_file, read_lock_if_any, unusable};
 use super::foundings::Foundings;
-use super::rolls::{Rolls, lists};
+use super::rolls::{Rolls, roll};
 use super::scope::{Exit, Scope, count, some_of};
 use super::settings::{ThisProgram, has_window};
 use super::writer::Writer;
@@ -64,7 +64,10 @@ impl PlanArgs {
             Err(_) => Rolls::default(),
         };
         let mut old = written.clone();
-        let healed = rolls.enter_in(&mut old, true);
+        let healed = rolls.record_in(&mut old, |host| file.has_given_up(host));
+        for (name, word) in rolls.0.iter().filter(|(_, it)| it.status.takes_writes) {
+            old.record_failed_heal(name, &roll(&word.status), |host| file.has_given_up(host));
+        }
         old.succeed(&written);
         let [stopped, forget] =
             [&self.stopped, &self.forget].map(|names| names.as_deref().unwrap_or_default());
@@ -155,14 +158,15 @@ fn check_spares(old: &Lock, plan: &Plan, rolls: &Rolls) -> Result<()> {
             .spares
             .iter()
             .filter(is_dropped)
-            .any(|it| rolls.0.get(name).is_none_or(|word| lists(word, &old.peer_url(it))))
+            .any(|it| rolls.of(name).is_none_or(|word| lists(word, &old.peer_url(it))))
     };
     let names = some_of(old.clusters.iter().filter(is_at_risk).map(|(name, _)| name));
     ensure!(
         names.is_empty(),
         Misuse(format!(
             "nothing was changed: this would stop a spare of {names}, which may be in use. Plan where the members can be \
-             reached, and once any heal has ended. If the spare has died, first retire only the machine that it was replacing"
+             reached, and once any heal has ended. If the cluster takes no writes and the spare has died, first retire only the \
+             machine that it was replacing"
         ))
     );
     Ok(())

@@ -2,9 +2,9 @@
 //!
 //! What a person accepts is a file with each cluster's plan. A cluster whose plan has changed since is left alone.
 
-use super::census::{Identity, Reach, Seen, census, client_url};
+use super::census::{Identity, Reach, Seen, best_informed, census, client_url};
 use super::files::{Misuse, unusable, write_whole};
-use super::rolls::{best_informed, with_heals};
+use super::rolls::with_heals;
 use super::scope::{Exit, Scope, count, some_of};
 use super::work::{Hindrance, Work};
 use crate::status::Condition;
@@ -22,6 +22,10 @@ use std::time::Duration;
 
 /// The default of `caulk recover`.
 const STEP_TIMEOUT: Duration = Duration::from_secs(60);
+
+const TOO_FEW: &str = "Bring the others back. If they are gone for good, retire their machines as `dead`, run `caulk fleet plan --write`, \
+     hand out the lock, and review it again. If you have done that, see that the new members run, and restart any that were started \
+     on an earlier lock. If no disk is left, only `caulk fleet restore` helps";
 
 #[derive(clap::Args)]
 pub struct RecoverArgs {
@@ -203,7 +207,11 @@ async fn propose(work: &Work<'_>, seen: &Seen<'_>, gone: &BTreeSet<String>) -> R
     let Outcome::Planned(proposal) = recover(work, seen, Consent::Withheld).await? else {
         return Err(Hindrance::for_a_person("its log has several branches. Choose one with `caulk recover`"));
     };
-    check_absent("", proposal.summary.absent.iter().chain(&proposal.summary.absent_learners).collect())?;
+    // A learner that had only just been added has nothing, and is not asked.
+    let runs =
+        |name: &String| seen.heard().any(|(it, _)| it.name == *name || seen.lock.peer_url(it) == *name);
+    let learners = proposal.summary.absent_learners.iter().filter(|it| !runs(it));
+    check_absent("", proposal.summary.absent.iter().chain(learners).collect())?;
     // A member or a keeper on an empty directory may only lack its mount, and its own disk may have every write.
     let Summary { moved, unheard_keepers, .. } = &proposal.summary;
     check_absent("the disk of ", moved.iter().chain(unheard_keepers.keys()).collect())?;
@@ -259,16 +267,8 @@ async fn recover(work: &Work<'_>, seen: &Seen<'_>, consent: Consent) -> Result<O
             || stand_ins.contains_key(&seen.lock.peer_url(member))
             || status.as_ref().is_ok_and(|it| it.last_index > 0)
     };
-    let mut endpoints =
+    let endpoints =
         Vec::from_iter(seen.answers.iter().filter(is_asked).map(|(member, _)| client_url(seen.lock, member)));
-    // A spare is asked only if a healer has made it a learner. It may then have a copy that the others lack.
-    let is_learner = |spare: &&Member| {
-        let furthest = best_informed(seen.heard().map(|(_, status)| status));
-        furthest.is_some_and(|it| {
-            it.members.iter().any(|it| it.address == seen.lock.peer_url(spare) && it.directory.is_some())
-        })
-    };
-    endpoints.extend(seen.cluster.spare_voter().filter(is_learner).map(|it| client_url(seen.lock, it)));
     // `propose` asks for the machine of each that the plan does without.
     let gone = seen.cluster.processes().map(|it| it.name.clone()).collect();
     let (driver, options) = (
@@ -285,6 +285,12 @@ async fn recover(work: &Work<'_>, seen: &Seen<'_>, consent: Consent) -> Result<O
     let hindrance = |Failure { reason, error, has_begun }| match reason {
         Reason::PlanChanged if !has_begun => changed(),
         Reason::InService | Reason::Repairing => Hindrance::for_now("on its way back by itself"),
+        // Its advice is for a cluster that stands alone.
+        Reason::TooFew if !has_begun => {
+            let said = error.to_string();
+            let cause = said.split("; ").next().and_then(|it| it.split(". ").next()).unwrap_or_default();
+            Hindrance::for_a_person(format!("{cause}. {TOO_FEW}"))
+        }
         _ => Hindrance::for_a_person(format!("`caulk recover` says: {error:#}")),
     };
     caulk_admin::recover(&driver, &endpoints, &options, |_| Ok(())).await.map_err(hindrance)

@@ -2,10 +2,10 @@
 //!
 //! A heal changes no file, so a command that relies on the lock first brings its own copy up to date with these answers.
 
-use super::census::ask;
+use super::census::{ask, best_informed, is_beside};
 use super::holds::founded;
 use crate::asker::Asker;
-use caulk_fleet::{Founding, Lock, Member, Roll};
+use caulk_fleet::{Cluster, Founding, Lock, Member, Roll};
 use caulk_node::{MemberKind, Status};
 use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
@@ -16,9 +16,38 @@ use std::time::{Duration, Instant};
 const CONFIRMATION: Duration = Duration::from_secs(10);
 const PAUSE: Duration = Duration::from_millis(200);
 
-/// By cluster: the leader's status, or else that of the member that knows most. A cluster of which nobody answers is left out.
+/// By cluster. One of which nobody answers is left out.
 #[derive(Default)]
-pub struct Rolls(pub BTreeMap<String, Status>);
+pub struct Rolls(pub BTreeMap<String, Word>);
+
+pub struct Word {
+    /// The leader's, or else that of the member that knows most.
+    pub status: Status,
+    /// If there is no leader, those that have some of the log in the directory that the lock gives them.
+    pub with_a_log: Vec<Member>,
+}
+
+impl From<Status> for Word {
+    fn from(status: Status) -> Word {
+        Word { status, with_a_log: Vec::new() }
+    }
+}
+
+impl Word {
+    /// Whether the change from `before` to `after` may be written down. A change of voters that has ended in any log is never undone.
+    /// But a follower's log may be older than the lock, and list a former member whose ports a spare has now. So the newcomer itself
+    /// must have a log, or a person must have given up whoever is dropped.
+    fn proves(&self, before: &Cluster, after: &Cluster, is_given_up: impl Fn(&Member) -> bool) -> bool {
+        let is_among = |list: &[&Member], member: &Member| {
+            list.iter().any(|it| (&it.machine, &it.dir) == (&member.machine, &member.dir))
+        };
+        let [before, after] = [before, after].map(|it| Vec::from_iter(it.settled().chain(&it.keepers)));
+        let with_a_log = Vec::from_iter(&self.with_a_log);
+        self.status.takes_writes
+            || after.iter().any(|it| !is_among(&before, it) && is_among(&with_a_log, it))
+            || before.iter().all(|it| is_among(&after, it) || is_given_up(it))
+    }
+}
 
 impl Rolls {
     /// Of the clusters that a healer may have changed.
@@ -29,8 +58,9 @@ impl Rolls {
     /// The same for a command that writes the heals down, and must not miss one because the lead is just moving.
     pub async fn confirmed(asker: &Asker, lock: &Lock) -> Rolls {
         let (mut rolls, began) = (Rolls::of_healed(asker, lock).await, Instant::now());
-        let heals = |rolls: &Rolls, for_good| rolls.enter_in(&mut lock.clone(), for_good).len();
-        while heals(&rolls, true) < heals(&rolls, false) && began.elapsed() < CONFIRMATION {
+        while rolls.record_in(&mut lock.clone(), |_| false).len() < rolls.enter_in(&mut lock.clone()).len()
+            && began.elapsed() < CONFIRMATION
+        {
             tokio::time::sleep(PAUSE).await;
             rolls = rolls.renewed(asker, lock).await;
         }
@@ -40,18 +70,37 @@ impl Rolls {
     /// Of all that are founded. Whoever led last time is asked first.
     pub async fn renewed(&self, asker: &Asker, lock: &Lock) -> Rolls {
         let one =
-            async |name: &String| Some((name.clone(), word_of(asker, lock, name, self.0.get(name)).await?));
+            async |name: &String| Some((name.clone(), word_of(asker, lock, name, self.of(name)).await?));
         Rolls(join_all(founded(lock).map(|(name, _)| one(name))).await.into_iter().flatten().collect())
     }
 
-    /// Records the heals that have ended, and returns their clusters. Only a leader's word is `for_good`.
-    pub fn enter_in(&self, lock: &mut Lock, for_good: bool) -> Vec<String> {
+    pub fn of(&self, cluster: &str) -> Option<&Status> {
+        Some(&self.0.get(cluster)?.status)
+    }
+
+    /// For a copy of the lock that is not kept: enters the heals that have ended by anybody's word, and returns their clusters.
+    pub fn enter_in(&self, lock: &mut Lock) -> Vec<String> {
+        self.record_in(lock, |_| true)
+    }
+
+    /// The same for those that are proven. `is_given_up` says whether a person has declared a host dead.
+    pub fn record_in(&self, lock: &mut Lock, is_given_up: impl Fn(&str) -> bool) -> Vec<String> {
         let mut healed = Vec::new();
-        for (name, word) in self.0.iter().filter(|(_, it)| it.takes_writes || !for_good) {
-            let is_meant =
-                lock.clusters.get(name).is_some_and(|it| it.state == Founding::with_id(word.cluster_id));
-            if is_meant && lock.record_heals(name, &roll(word)) {
+        for (name, word) in &self.0 {
+            let meant =
+                lock.clusters.get(name).filter(|it| it.state == Founding::with_id(word.status.cluster_id));
+            let Some(before) = meant.cloned() else { continue };
+            let roll = roll(&word.status);
+            lock.record_heals(name, &roll);
+            // With a leader, `apply` ends a move.
+            if !word.status.takes_writes {
+                lock.record_moves(name, &roll);
+            }
+            let after = &lock.clusters[name];
+            if *after != before && word.proves(&before, after, |it| is_given_up(&lock.machine_of(it).host)) {
                 healed.push(name.clone());
+            } else {
+                lock.clusters.insert(name.clone(), before);
             }
         }
         healed
@@ -60,41 +109,38 @@ impl Rolls {
 
 /// `lock`, with the heals that it has missed.
 pub async fn with_heals(asker: &Asker, mut lock: Lock) -> Lock {
-    Rolls::of_healed(asker, &lock).await.enter_in(&mut lock, false);
+    Rolls::of_healed(asker, &lock).await.enter_in(&mut lock);
     lock
 }
 
-/// Whether `status` has a member or a keeper at `address`.
-pub fn lists(status: &Status, address: &str) -> bool {
-    status.members.iter().any(|it| it.address == address)
-        || status.keepers.iter().any(|it| it.address == address)
-}
-
-/// A member that has been removed may still list itself. If it has led, its log may also be the longest, but ends in an earlier term.
-pub fn best_informed<'a>(members: impl Iterator<Item = &'a Status>) -> Option<&'a Status> {
-    members.max_by_key(|status| (status.last_term, status.last_index))
-}
-
-async fn word_of(asker: &Asker, lock: &Lock, name: &str, last: Option<&Status>) -> Option<Status> {
+async fn word_of(asker: &Asker, lock: &Lock, name: &str, last: Option<&Status>) -> Option<Word> {
     let cluster = &lock.clusters[name];
     let own = async |member: &Member| {
         let status = ask(asker, lock, name, member).await.ok();
-        status.filter(|it| Founding::with_id(it.cluster_id) == cluster.state && it.last_index > 0)
+        let status =
+            status.filter(|it| Founding::with_id(it.cluster_id) == cluster.state && it.last_index > 0)?;
+        Some(((!is_beside(member, &status.data_dir)).then(|| member.clone()), status))
     };
     let mut members = Vec::from_iter(cluster.members.iter().chain(cluster.spare_voter()));
     members.sort_by_key(|it| (last.is_none_or(|last| last.address != lock.peer_url(it)), it.rank != 1));
     let mut heard = Vec::from_iter(own(members[0]).await);
     let mut others = FuturesUnordered::from_iter(members[1..].iter().map(|it| own(it)));
-    while !heard.last().is_some_and(|it| it.takes_writes) {
+    while !heard.last().is_some_and(|(_, it)| it.takes_writes) {
         match others.next().await {
-            Some(status) => heard.extend(status),
-            None => return best_informed(heard.iter()).cloned(),
+            Some(answer) => heard.extend(answer),
+            None => {
+                let status = best_informed(heard.iter().map(|(_, it)| it))?.clone();
+                return Some(Word {
+                    status,
+                    with_a_log: heard.into_iter().filter_map(|(it, _)| it).collect(),
+                });
+            }
         }
     }
-    heard.pop()
+    heard.pop().map(|(_, status)| status.into())
 }
 
-fn roll(status: &Status) -> Roll {
+pub fn roll(status: &Status) -> Roll {
     let members = |votes| {
         let those = status.members.iter().filter(|it| (it.kind == MemberKind::Voter) == votes);
         those.map(|it| it.address.clone()).collect()

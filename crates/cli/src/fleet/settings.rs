@@ -55,6 +55,10 @@ impl Server for ThisProgram {
         Ok(time.as_secs())
     }
 
+    fn takes_text(&self, setting: &str) -> bool {
+        self.parse(&[(setting.into(), "text".into())].into()).is_ok()
+    }
+
     /// By the rules of the manual, under "Disk space" and "The quota", for a cluster that has filled its quota.
     fn profile(&self, settings: &Settings) -> Result<Profile, String> {
         let args = self.parse(settings)?;

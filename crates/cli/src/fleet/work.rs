@@ -178,7 +178,29 @@ impl<'a> Work<'a> {
 
     /// Makes some `calls` on one connection, to the leader if it answers.
     pub async fn call<T>(&self, seen: &Seen<'_>, calls: impl AsyncFnOnce(Session) -> Result<T>) -> Result<T> {
-        let (_turn, mut dial) = (self.turns.acquire().await?, self.dial_args(seen));
+        self.call_by(self.dial_args(seen), calls).await
+    }
+
+    /// The same to `member` itself.
+    pub async fn call_on<T>(
+        &self,
+        seen: &Seen<'_>,
+        member: &Member,
+        calls: impl AsyncFnOnce(Session) -> Result<T>,
+    ) -> Result<T> {
+        self.call_by(
+            DialArgs { endpoints: vec![client_url(seen.lock, member)], ..self.dial_args(seen) },
+            calls,
+        )
+        .await
+    }
+
+    async fn call_by<T>(
+        &self,
+        mut dial: DialArgs,
+        calls: impl AsyncFnOnce(Session) -> Result<T>,
+    ) -> Result<T> {
+        let _turn = self.turns.acquire().await?;
         let dialer = self.asker.dialer.clone().pinned_to(dial.cluster);
         let all = async { calls(connect_to_any(&dialer, &mut dial.endpoints, dial.user).await?).await };
         tokio::time::timeout(STEP_TIMEOUT, all).await.context("its leader does not answer")?

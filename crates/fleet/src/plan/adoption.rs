@@ -5,6 +5,10 @@ use crate::lock::{Cluster, Founding, Lock, Member, Restored, Stage};
 use crate::{Profile, Refusal};
 use std::collections::BTreeSet;
 
+/// If the members' directories show that a later lock was lost, that may have named yet later ones. So many serials are left to it,
+/// lest a newcomer get one of those, or refuse to start beside it.
+const LOST_SERIALS: u64 = 1000;
+
 /// A cluster as its members describe it.
 #[derive(Clone, Debug, Default)]
 pub struct Running {
@@ -32,7 +36,7 @@ pub struct RunningMember {
 
 /// Returns the names of those that the lock did not have in just that way.
 pub(super) fn adopt(file: &FleetFile, lock: &mut Lock, running: &[Running]) -> Result<Vec<String>, Refusal> {
-    let mut adopted = Vec::new();
+    let (mut adopted, serial) = (Vec::new(), lock.serial);
     for Running { name, id, members, restored, blank_keepers } in running {
         let wanted = file.clusters.get(name);
         let refuse = |cause| Refusal::at(wanted.map(|it| it.line), format!("cannot adopt {name}: {cause}"));
@@ -72,6 +76,11 @@ pub(super) fn adopt(file: &FleetFile, lock: &mut Lock, running: &[Running]) -> R
             Cluster { state, generation, settings, disk, memory, restored, members, keepers, spares };
         lock.check_cluster(name, &cluster)
             .map_err(|cause| refuse(format!("{cause}. Move one with `caulk replace`")))?;
+        let serial_in =
+            |it: &Member| it.dir.rsplit_once(&format!("/{name}."))?.1.split('.').next()?.parse().ok();
+        if let Some(used) = cluster.everyone().filter_map(serial_in).max().filter(|&it| it > serial) {
+            lock.serial = lock.serial.max(u64::saturating_add(used, LOST_SERIALS));
+        }
         // Moves that an earlier adoption planned are still to be made.
         if known.is_none_or(|known| known.state != cluster.state || places(known) != places(&cluster)) {
             lock.clusters.insert(name.clone(), cluster);

@@ -45,6 +45,11 @@ pub(super) fn updated(file: &FleetFile, old: &Lock) -> Result<Lock, Refusal> {
     let mut sharers = BTreeMap::<&str, usize>::new();
     file.hosts.keys().for_each(|host| *sharers.entry(short_name(host)).or_default() += 1);
     for (host, listed) in &file.hosts {
+        // One that the lock has already must stay in the file until it has been retired.
+        if !known.contains_key(host) && is_a_misspelt_address(host) {
+            let cause = "is neither a host name nor an IPv4 address. Write an address as four numbers up to 255, with no leading zeros";
+            return Err(Refusal::at(listed.line, format!("{host} {cause}")));
+        }
         let fresh = if sharers[short_name(host)] == 1 { short_name(host) } else { host };
         let name = known.get(host).map_or(fresh, |name| name);
         let present = lock.machines.get(name);
@@ -67,6 +72,13 @@ pub(super) fn updated(file: &FleetFile, old: &Lock) -> Result<Lock, Refusal> {
         lock.machines.insert(name.into(), machine);
     }
     Ok(lock)
+}
+
+/// The resolver takes these for addresses too, and reads `010` as 8. So one machine could pass for two.
+fn is_a_misspelt_address(host: &str) -> bool {
+    let last = host.rsplit('.').next().unwrap_or(host);
+    let (digits, radix) = last.strip_prefix("0x").map_or((last, 10), |digits| (digits, 16));
+    digits.chars().all(|c| c.is_digit(radix)) && host.parse::<Ipv4Addr>().is_err()
 }
 
 pub(super) fn are_on_loopback(lock: &Lock) -> bool {

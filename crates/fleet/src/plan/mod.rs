@@ -81,6 +81,13 @@ pub fn plan(
             return Err(Refusal::at(wanted.line, format!("{name} {cause}")));
         }
         let cluster = plan.lock.clusters.entry(name.clone()).or_default();
+        let is_new = |&(name, value): &(&String, &String)| cluster.settings.get(name) != Some(value);
+        if let Some((name, _)) = wanted.settings.iter().filter(is_new).find(|it| it.1.contains('\n')) {
+            return Err(Refusal::at(
+                wanted.lines[name],
+                format!("{name} has a line break. Write it on one line"),
+            ));
+        }
         if cluster.planned().count() != wanted.voters {
             if cluster.state != Founding::Planned {
                 let voters = cluster.planned().count();

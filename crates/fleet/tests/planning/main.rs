@@ -2,6 +2,7 @@
 
 mod corrections;
 mod histories;
+mod misreadings;
 mod power_safe;
 mod spares;
 
@@ -44,6 +45,10 @@ impl Server for Toy {
 
     fn seconds(&self, text: &str) -> Result<u64, String> {
         text.parse().map_err(|_| "expected a time".into())
+    }
+
+    fn takes_text(&self, setting: &str) -> bool {
+        setting.ends_with("-token")
     }
 
     fn profile(&self, settings: &Settings) -> Result<Profile, String> {
@@ -310,7 +315,12 @@ fn a_wrong_file_gets_its_line_and_its_cause() {
         (new, "100-199", "100-108", "are out of ports"),
         (new, "retain-bytes: 1", "retain-bytes: x", "line 7: --retain-bytes is wrong"),
         (new, "retain-bytes: 1", "init-if-blank: true", "line 7: init-if-blank cannot be set"),
-        (new, "retain-bytes: 1", "initial-cluster-token: 007", "line 7: YAML reads this token as 7"),
+        (
+            new,
+            "retain-bytes: 1",
+            "initial-cluster-token: 007",
+            "line 7: YAML reads this initial-cluster-token as 7",
+        ),
         (new, "tls:", "backups: {to: b}\ntls:", "line 6: `to` must be an absolute path"),
         (new, "tls:", "backups: {to: /b, changes: often}\ntls:", "line 6: expected a time"),
         (new, "tls:", "backups: {to: /b, full: 0}\ntls:", "line 6: expected a second or more"),

@@ -142,3 +142,19 @@ fn the_spare_keeper_is_power_safe_too_once_machines_are_marked() {
         assert_eq!(plan(&marked, &lock).unwrap().lock, lock);
     }
 }
+
+/// H3105.
+#[test]
+fn one_plan_replaces_a_spare_that_has_died_after_the_old_voters_removal() {
+    let old = founded(&file());
+    let (gone, spare) = (&old.clusters["c"].members[0], old.clusters["c"].spare_voter().unwrap());
+    let (mut lock, mut roll) = (old.clone(), roll_without(&old, gone));
+    roll.learners.extend(roll.voters.pop());
+    lock.record_failed_heal("c", &roll, |host| host != spare.machine);
+    assert_eq!(lock, old);
+    lock.record_failed_heal("c", &roll, |host| host == spare.machine);
+    let text = format!("{}retire: {{{}: dead, {}: dead}}", file(), gone.machine, spare.machine);
+    let cluster = &plan(&text, &lock).unwrap().lock.clusters["c"];
+    let [new] = Vec::from_iter(cluster.arriving())[..] else { panic!("{cluster:?}") };
+    assert!(cluster.predecessors(new).map(|it| &it.dir).eq([&spare.dir, &gone.dir]));
+}

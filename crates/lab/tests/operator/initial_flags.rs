@@ -65,6 +65,25 @@ fn members_that_listen_everywhere_return_with_no_initial_flag() -> Result<()> {
     })
 }
 
+/// H3112.
+#[test]
+fn a_wrong_token_ends_with_its_flag() -> Result<()> {
+    let mut cluster = found(|_| ())?;
+    poll(PROMISED_RECOVERY, || cluster[0].data_dir.join("peer-hints").exists().then_some(()))
+        .context("no hints")?;
+    cluster[0].stop();
+    cluster[0].args.push(TOKEN.into());
+    cluster.start(&[0])?;
+    poll(PROMISED_RECOVERY, || cluster[0].status().ok().filter(|it| !it.link_troubles.is_empty()))
+        .context("it is let in")?;
+    // The hints are written a second after they change.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    cluster[0].stop();
+    cluster[0].args.retain(|flag| flag != TOKEN);
+    cluster.start(&[0])?;
+    all_take_writes(&cluster)
+}
+
 #[test]
 fn a_new_member_needs_no_token() -> Result<()> {
     let mut cluster = found(|node| node.args.push(TOKEN.into()))?;

@@ -366,6 +366,12 @@ impl Replica {
         self.consensus_mut().into_iter().for_each(|consensus| consensus.handle_disk_record(record));
     }
 
+    pub fn verify_anew(&mut self) -> Option<u64> {
+        let Life::Open(open) = &mut self.life else { return None };
+        open.scrubber.is_asked_anew = true;
+        Some(self.context.counters.scrub_passes)
+    }
+
     pub fn announce_stop(&mut self) {
         let now = self.now();
         self.consensus_mut().into_iter().for_each(|consensus| consensus.announce_stop(now));

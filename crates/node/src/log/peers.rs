@@ -18,7 +18,7 @@ pub struct Peers {
     /// The last news of each connection. Consensus is told again whenever it is booted.
     links: PerMember<Option<Link>>,
     heard_at: PerMember<Time>,
-    /// When each last sent a reply.
+    /// When each last sent a reply. Those of a keeper that takes no entries do not count.
     replied_at: PerMember<Time>,
     /// Since when each has done so on one link, and with no long gap.
     replies_since: PerMember<Option<Time>>,
@@ -34,7 +34,9 @@ impl Peers {
 
     pub fn on_message(&mut self, now: Time, from: Member, message: &Message) {
         self.heard_at[from] = now;
-        if message.is_reply() {
+        if message.is_from_a_useless_keeper() {
+            self.replies_since[from] = None;
+        } else if message.is_reply() {
             let last = std::mem::replace(&mut self.replied_at[from], now);
             let since = &mut self.replies_since[from];
             *since = since.filter(|_| now < last + LONGEST_GAP).or(Some(now));

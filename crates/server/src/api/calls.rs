@@ -79,6 +79,8 @@ pub fn all() -> Vec<Call> {
 
         Call::read("caulk.v1.Backup/Changes", &["backup/changes"], changes::changes),
 
+        Call::unary("caulk.v1.Disk/Verify", &["disk/verify"], audited("DiskVerify", in_full(), maintenance::verify)),
+
         Call::unary("caulk.v1.Keepers/Add", &["keeper/add"], audited("KeeperAdd", NEW_KEEPER, keepers::add)).blocking(),
         Call::unary("caulk.v1.Keepers/Remove", &["keeper/remove"], audited("KeeperRemove", in_full(), keepers::remove)).blocking(),
 

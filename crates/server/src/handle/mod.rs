@@ -178,6 +178,7 @@ pub(crate) enum Input {
     /// Somebody waits for [`Handle::publish_status`].
     StatusWanted,
     DiskRecord(caulk_node::DiskRecord),
+    VerifyAnew(oneshot::Sender<Option<u64>>),
     AnnounceStop,
     TransferLeadership,
     EndWatches,
@@ -319,6 +320,7 @@ impl Handle {
                 (status.role, status.leader) = (caulk_node::Role::Follower, None);
             }
             status.detail = format!("{stall} Before that: {}", status.detail);
+            status.disk_hangs = stall.in_disk;
             if !stall.in_disk {
                 status.overloads.push(Overload { cause: OverloadCause::Work, source: None });
             }
@@ -406,6 +408,13 @@ impl Handle {
         let (reply_to, answer) = oneshot::channel();
         self.0.inbox.post(Input::Recover(step, is_proven, reply_to));
         answer.await.unwrap_or(Err(RecoverError::NotFenced))
+    }
+
+    /// See [`caulk_node::Node::verify_anew`].
+    pub(crate) async fn verify_anew(&self) -> Option<u64> {
+        let (reply_to, answer) = oneshot::channel();
+        self.0.inbox.post(Input::VerifyAnew(reply_to));
+        answer.await.ok()?
     }
 
     /// Whether the node has heard from a leader, or has started, within the last `while_ago`.

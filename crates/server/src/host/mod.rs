@@ -23,6 +23,8 @@ mod tally;
 mod time;
 mod watched_memo;
 
+pub use mounts::missing_mount;
+
 pub(crate) use budget::Budget;
 pub(crate) use cache_file::RENEW_EVERY;
 pub(crate) use crowding::Crowding;

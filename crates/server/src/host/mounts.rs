@@ -7,6 +7,7 @@ use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
 use std::collections::BTreeSet;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 /// All that `path` rests on, outermost first. A link is not enough to note: it may lead to another device than its own even while
 /// the disk at its far end is missing.
@@ -26,9 +27,41 @@ pub(super) fn is_mounted(path: &Path) -> bool {
             && !is_bound_onto_itself(path)
 }
 
+/// A mount on the way to `path` that this machine is set up to have, by `/etc/fstab` or a unit of systemd, and that is not there.
+pub fn missing_mount(path: &Path) -> io::Result<Option<PathBuf>> {
+    let mut declared = points_in_fstab(&unless_absent(fs::read("/etc/fstab"))?);
+    let units = fs::read_dir("/etc/systemd/system").and_then(Iterator::collect::<io::Result<Vec<_>>>);
+    for unit in unless_absent(units)?.iter().map(fs::DirEntry::path) {
+        if unit.extension().is_some_and(|it| it == "mount") {
+            declared.extend(point_in_unit(&unless_absent(fs::read(unit))?));
+        }
+    }
+    let real = |path: &Path| path.canonicalize().unwrap_or(path.into());
+    let is_on_the_way = |it: &PathBuf| it.parent().is_some() && real(path).starts_with(it);
+    Ok(declared.iter().map(|it| real(it)).filter(is_on_the_way).find(|it| !is_mounted(it)))
+}
+
+fn unless_absent<T: Default>(read: io::Result<T>) -> io::Result<T> {
+    read.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(T::default()) } else { Err(error) })
+}
+
+fn points_in_fstab(table: &[u8]) -> Vec<PathBuf> {
+    let point = |line: &str| Some(line.split_whitespace().nth(1)?.replace(r"\040", " ").into());
+    String::from_utf8_lossy(table)
+        .lines()
+        .filter(|it| !it.trim().starts_with('#'))
+        .filter_map(point)
+        .collect()
+}
+
+fn point_in_unit(unit: &[u8]) -> Option<PathBuf> {
+    let point = |line: &str| Some(line.split_once('=').filter(|it| it.0.trim() == "Where")?.1.trim().into());
+    String::from_utf8_lossy(unit).lines().rev().find_map(point)
+}
+
 /// False if the kernel does not tell.
 fn is_bound_onto_itself(path: &Path) -> bool {
-    let table = std::fs::read("/proc/self/mountinfo").unwrap_or_default();
+    let table = fs::read("/proc/self/mountinfo").unwrap_or_default();
     let table = String::from_utf8_lossy(&table);
     let mount_of = |path: &Path| {
         Mount::find(&table, statx(CWD, path, AtFlags::empty(), StatxFlags::MNT_ID).ok()?.stx_mnt_id)
@@ -64,6 +97,14 @@ impl Mount<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn mount_points_are_read_as_people_write_them() {
+        let table =
+            b"# <device> <point>\n\n  #/dev/sdc /old xfs\nUUID=1\t/mnt/our\\040backups  xfs nofail 0 2\r\n";
+        assert_eq!(points_in_fstab(table), [Path::new("/mnt/our backups")]);
+        assert_eq!(point_in_unit(b"[Mount]\nWhere = /mnt/b\n#Where=/old\n"), Some("/mnt/b".into()));
+    }
 
     #[test]
     fn only_a_bind_of_the_same_directory_repeats_the_mount_around_it() {

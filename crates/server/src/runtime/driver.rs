@@ -323,6 +323,7 @@ impl Driver {
             }
             Input::Done(done) => self.node.handle_done(done),
             Input::DiskRecord(record) => self.node.handle_disk_record(record),
+            Input::VerifyAnew(reply_to) => _ = reply_to.send(self.node.verify_anew()),
             Input::AnnounceStop => self.node.announce_stop(),
             Input::TransferLeadership => self.node.transfer_leadership(),
             Input::EndWatches => self.node.end_watches(),

@@ -5,9 +5,10 @@
 
 use crate::backup::folder::Folder;
 use crate::backup::lookout::newest;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use caulk_fleet::{Backups, Lock};
 use caulk_server::archive::Archive;
+use caulk_server::missing_mount;
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -37,20 +38,27 @@ pub fn objection_to_founding(lock: &Lock, cluster: &str) -> Option<String> {
              `caulk restore`. Only if it is to begin empty, move that folder away",
             folders.pop_last()?.1.display()
         ),
-        Err(error) => format!(
+        Err(error) if is_out_of_sight(lock.backups.as_ref()?) => format!(
             "it may have backups, and a founding would make an empty cluster: {error:#}. Run this on a machine that has the \
              backups. Only if the fleet has never had any, make the folder here"
         ),
+        Err(error) => format!("it may have backups, and a founding would make an empty cluster: {error:#}"),
     })
 }
 
-/// Whether `backups.to` does not exist on this machine.
+/// Whether `backups.to` does not exist on this machine, and is on no disk that only wants mounting.
 pub fn is_out_of_sight(backups: &Backups) -> bool {
-    Path::new(&backups.to).symlink_metadata().is_err_and(|error| error.kind() == ErrorKind::NotFound)
+    let to = Path::new(&backups.to);
+    to.symlink_metadata().is_err_and(|error| error.kind() == ErrorKind::NotFound)
+        && missing_mount(to).is_ok_and(|it| it.is_none())
 }
 
 /// Those that have anything, by the serial of the restore with which each began. That of the founding has zero.
 pub fn folders_of(backups: &Backups, cluster: &str) -> Result<BTreeMap<u64, PathBuf>> {
+    let missing = missing_mount(Path::new(&backups.to));
+    if let Some(point) = missing.with_context(|| format!("cannot see which disk {} is on", backups.to))? {
+        bail!("{} is not mounted, though /etc/fstab or a unit of systemd has it. Mount it", point.display());
+    }
     let listed = Path::new(&backups.to).read_dir().and_then(Iterator::collect);
     let entries: Vec<_> = listed.with_context(|| format!("cannot read {}", backups.to))?;
     let mut folders = BTreeMap::new();

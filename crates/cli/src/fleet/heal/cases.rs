@@ -1,9 +1,11 @@
 //! Who is to be replaced, and which step comes next, by the leaders' word alone. What a healer cannot reach is never dead for that.
 
+use super::spells::{Spells, contacts};
+use crate::fleet::census::lists;
 use crate::fleet::holds::founded;
-use crate::fleet::rolls::{Rolls, lists};
+use crate::fleet::rolls::Rolls;
 use crate::fleet::work::Hindrance;
-use caulk_fleet::{Heal, Lock, Member, is_smallest};
+use caulk_fleet::{Heal, Lock, Member, Stage, is_smallest};
 use caulk_node::{Contact, MAX_VOTERS, MemberKind, Status};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -49,6 +51,7 @@ pub struct Survey<'a> {
     pub lock: &'a Lock,
     pub heal: Heal,
     rolls: &'a Rolls,
+    spells: &'a Spells,
     /// Of those that have a member or a keeper.
     machines: BTreeMap<&'a String, Tally>,
     dark_racks: BTreeSet<&'a String>,
@@ -56,9 +59,9 @@ pub struct Survey<'a> {
 
 impl<'a> Survey<'a> {
     /// `lock` asks for healing, and has the heals that have ended.
-    pub fn new(lock: &'a Lock, rolls: &'a Rolls) -> Survey<'a> {
+    pub fn new(lock: &'a Lock, rolls: &'a Rolls, spells: &'a Spells) -> Survey<'a> {
         let (heal, (machines, dark_racks)) = (lock.heal.expect("it asks for healing"), Default::default());
-        let mut survey = Survey { lock, heal, rolls, machines, dark_racks };
+        let mut survey = Survey { lock, heal, rolls, spells, machines, dark_racks };
         for (name, member) in
             founded(lock).flat_map(|(name, it)| it.everyone().map(move |member| (name, member)))
         {
@@ -70,13 +73,15 @@ impl<'a> Survey<'a> {
                 (tally.heard, tally.longest_heard_ms) = (tally.heard + 1, tally.longest_heard_ms.max(for_ms));
             }
         }
-        // Half of a rack's machines must be known to have run for `after`, since the others may be about to boot.
-        let mut balance = BTreeMap::<_, isize>::new();
+        // Half of a rack's machines must be known to have run for `after`, since the others may be about to boot. The outage of a rack
+        // with one machine is no worse than that one's death.
+        let mut racks = BTreeMap::<_, [usize; 2]>::new();
         for (&machine, tally) in &survey.machines {
             let is_steady = tally.heard >= tally.silent && tally.longest_heard_ms >= survey.after_ms();
-            *balance.entry(&lock.machines[machine].rack).or_default() += if is_steady { 1 } else { -1 };
+            racks.entry(&lock.machines[machine].rack).or_default()[usize::from(is_steady)] += 1;
         }
-        survey.dark_racks = balance.into_iter().filter(|&(_, it)| it < 0).map(|(rack, _)| rack).collect();
+        let dark = racks.into_iter().filter(|&(_, [others, steady])| others > steady.max(1));
+        survey.dark_racks = dark.map(|(rack, _)| rack).collect();
         survey
     }
 
@@ -85,16 +90,18 @@ impl<'a> Survey<'a> {
     }
 
     pub fn leader(&self, name: &str) -> Option<&'a Status> {
-        self.rolls.0.get(name).filter(|it| it.takes_writes)
+        self.rolls.of(name).filter(|it| it.takes_writes)
+    }
+
+    /// Since the leader's election.
+    fn contact_of_leader(&self, name: &str, member: &Member) -> Option<Contact> {
+        let address = self.lock.peer_url(member);
+        Some(contacts(self.leader(name)?).find(|it| *it.0 == address)?.1)
     }
 
     pub fn contact(&self, name: &str, member: &Member) -> Option<Contact> {
-        let (leader, address) = (self.leader(name)?, self.lock.peer_url(member));
-        let members = leader.members.iter().map(|it| (&it.address, it.contact));
-        members
-            .chain(leader.keepers.iter().map(|it| (&it.address, it.contact)))
-            .find(|it| *it.0 == address)?
-            .1
+        let Contact { answers, for_ms } = self.contact_of_leader(name, member)?;
+        Some(Contact { answers, for_ms: for_ms + self.spells.earlier_ms(&self.lock.peer_url(member)) })
     }
 
     fn silent_ms(&self, name: &str, member: &Member) -> Option<u64> {
@@ -111,8 +118,12 @@ impl<'a> Survey<'a> {
         self.silent_ms(name, member) >= Some(self.after_ms())
     }
 
+    /// A keeper that a heal has removed counts until its successor is in.
     pub fn has_one_overdue(&self, name: &str) -> bool {
-        self.lock.clusters[name].processes().any(|it| self.is_overdue(name, it))
+        let cluster = &self.lock.clusters[name];
+        let added = cluster.keepers.iter().filter(|it| it.keeper == Some(Stage::Added)).count();
+        let is_short = |leader: &Status| leader.keepers.len() < added;
+        cluster.processes().any(|it| self.is_overdue(name, it)) || self.leader(name).is_some_and(is_short)
     }
 
     /// Of `members`, the one that has been silent longest, among those that `spare` may replace if there is any. Every healer
@@ -154,7 +165,7 @@ impl<'a> Survey<'a> {
     /// Those that a cluster may be being healed of, for all that this healer can see.
     pub fn possible_claims(&self, name: &str) -> impl Iterator<Item = &'a String> {
         let is_unknown =
-            self.rolls.0.get(name).is_none_or(|it| !it.takes_writes && self.has_a_newcomer(name, it));
+            self.rolls.of(name).is_none_or(|it| !it.takes_writes && self.has_a_newcomer(name, it));
         let members =
             self.lock.clusters[name].members.iter().filter(move |_| is_unknown).map(|it| &it.machine);
         members.filter(|it| self.machines[it].heard == 0)
@@ -257,12 +268,16 @@ impl<'a> Survey<'a> {
         }
     }
 
-    /// For each role that the cluster has, whether it has a spare that is not in use.
-    pub fn spares_left(&self, name: &str) -> impl Iterator<Item = (&'static str, bool)> {
+    /// For each role that the cluster has, whether it has a spare that is neither in use nor at one of the `unfit` addresses.
+    pub fn spares_left(
+        &self,
+        name: &str,
+        unfit: &BTreeSet<String>,
+    ) -> impl Iterator<Item = (&'static str, bool)> {
         let cluster = &self.lock.clusters[name];
         let is_left = |it: &Member| {
             self.leader(name).is_some_and(|leader| !lists(leader, &self.lock.peer_url(it)))
-                && self.machines.get(&it.machine).is_none_or(|it| it.heard >= it.silent)
+                && !unfit.contains(&self.lock.peer_url(it))
         };
         let keeper =
             cluster.planned_keepers().next().map(|_| ("keeper", cluster.spare_keeper().is_some_and(is_left)));
@@ -272,8 +287,9 @@ impl<'a> Survey<'a> {
     /// Another than the planned member has led for `after`, and has heard everyone for as long. It may have had a reason to.
     pub fn may_change_leader(&self, name: &str) -> bool {
         let members = &self.lock.clusters[name].members;
-        let is_steady =
-            |it| self.contact(name, it).is_some_and(|it| it.answers && it.for_ms >= self.after_ms());
+        let is_steady = |it| {
+            self.contact_of_leader(name, it).is_some_and(|it| it.answers && it.for_ms >= self.after_ms())
+        };
         let racks = Vec::from_iter(members.iter().map(|it| &*self.lock.machine_of(it).rack));
         // A heal may have made the planned leader's rack a larger one.
         let is_well_placed =

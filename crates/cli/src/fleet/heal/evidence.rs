@@ -2,10 +2,17 @@
 
 use super::cases::{Case, Step, Survey};
 use crate::fleet::apply::check_free;
-use crate::fleet::census::{Seen, ask, is_beside, see};
+use crate::fleet::census::{Seen, ask, has_a_bad_disk, is_beside, see};
 use crate::fleet::work::{Hindrance, Work};
 use caulk_fleet::Member;
-use caulk_node::{Damage, MemberKind, State, Status};
+use caulk_node::{MemberKind, State, Status};
+use caulk_server::proto::caulk::{VerifyRequest, disk_client::DiskClient};
+use std::time::{Duration, Instant};
+use tonic::Code;
+
+/// For a reading that does not get on. The scrubber may first leave the disk to a member that is starting.
+const PATIENCE: Duration = Duration::from_secs(120);
+const PAUSES: [Duration; 2] = [Duration::from_millis(50), Duration::from_secs(2)];
 
 /// Fails unless nothing but the turns stands in the way of the case's step.
 pub async fn examine<'a>(
@@ -25,13 +32,51 @@ pub async fn examine<'a>(
     Ok((case, seen))
 }
 
+/// A removal may have been held up for hours since the spare's first reading. So the spare reads all again, and the members are then
+/// asked again.
+pub async fn examine_afresh<'a>(
+    work: &Work<'_>,
+    survey: &Survey<'a>,
+    case: Case<'a>,
+    seen: &Seen<'_>,
+) -> Result<Seen<'a>, Hindrance> {
+    let Case { name, spare, .. } = case;
+    let verify = async |session| match DiskClient::new(session).verify(VerifyRequest {}).await {
+        // Up to 0.4 a member could not be asked.
+        Err(error) if error.code() == Code::Unimplemented => Ok(None),
+        answer => Ok(Some(answer?.into_inner().scrub_passes)),
+    };
+    let passes = work.call_on(seen, spare, verify).await?;
+    let (began, mut progress) = (Instant::now(), (0, Instant::now()));
+    while let Some(passes) = passes {
+        let own = ask(&work.asker, survey.lock, name, spare).await.map_err(|error| {
+            Hindrance::for_now(format!("the spare on {} does not answer: {error}", spare.machine))
+        })?;
+        if own.verified && own.counters.scrub_passes > passes {
+            break;
+        }
+        if own.counters.bytes_scrubbed != progress.0 {
+            progress = (own.counters.bytes_scrubbed, Instant::now());
+        }
+        if !own.damage.is_empty() || own.counters.scrub_passes < passes || progress.1.elapsed() > PATIENCE {
+            return Err(unverified(&case));
+        }
+        tokio::time::sleep((began.elapsed() / 4).clamp(PAUSES[0], PAUSES[1])).await;
+    }
+    Ok(examine(work, survey, case).await?.1)
+}
+
+fn unverified(case: &Case) -> Hindrance {
+    Hindrance::for_now(format!("{} stays until the spare has verified the whole log", case.old.machine))
+}
+
 /// `heard` has those that have answered this healer.
 pub fn check(survey: &Survey, case: &Case, heard: &[(&Member, &Status)]) -> Result<(), Hindrance> {
     let Case { name, old, spare, step, leader, .. } = *case;
     let own = |member: &Member| heard.iter().find(|(it, _)| *it == member).map(|(_, status)| *status);
-    let has_failed = |it: &Status| it.damage.iter().any(|it| matches!(it, Damage::Disk { .. }));
-    let is_usable =
-        |it: &&Status| !has_failed(it) && !it.disk_full && [0, leader.cluster_id].contains(&it.cluster_id);
+    let is_usable = |it: &&Status| {
+        !has_a_bad_disk(it) && !it.disk_full && [0, leader.cluster_id].contains(&it.cluster_id)
+    };
     let wait = |words: String| Err(Hindrance::for_now(words));
     let record =
         |of: &Status| of.members.iter().find(|it| it.address == survey.lock.peer_url(spare)).cloned();
@@ -42,14 +87,15 @@ pub fn check(survey: &Survey, case: &Case, heard: &[(&Member, &Status)]) -> Resu
         return wait(format!("the spare on {} runs, but its leader does not hear it", spare.machine));
     }
     if step != Step::Withdraw {
-        // Once a voter has gone, there is nothing left to spare it.
-        if !(step == Step::Finish && is_learner) && own(old).is_some_and(|it| !has_failed(it)) {
+        // Once a voter or a keeper has gone, there is nothing left to spare it.
+        if step != Step::Finish && own(old).is_some_and(|it| !has_a_bad_disk(it)) {
             return wait(format!(
-                "{} runs, and has a disk that works. Check its network, and read its log",
+                "{} runs, and has a disk that works. Check its network and its free space, and read its log",
                 old.machine
             ));
         }
-        if let Some(stale) = own(spare).filter(|it| is_beside(spare, &it.data_dir) && step != Step::Finish) {
+        let is_too_late = step == Step::Finish && is_learner;
+        if let Some(stale) = own(spare).filter(|it| is_beside(spare, &it.data_dir) && !is_too_late) {
             return wait(format!(
                 "the spare on {} runs on {}, and the lock has {}. Hand out the newest lock, and restart its unit",
                 spare.machine, stale.data_dir, spare.dir
@@ -95,7 +141,7 @@ pub fn check(survey: &Survey, case: &Case, heard: &[(&Member, &Status)]) -> Resu
             && identity(it) == identity(leader)
     };
     if step != Step::Withdraw && !own(spare).is_some_and(has_verified) {
-        return wait(format!("{} stays until the spare has verified the whole log", old.machine));
+        return Err(unverified(case));
     }
     Ok(())
 }

@@ -1,17 +1,18 @@
 //! `caulk fleet heal`: gives the place of a member that its leader has long not heard to the cluster's spare.
 //!
-//! A healer keeps nothing and changes no file. Each round reads what the leaders say, and takes at most one step in each cluster.
+//! A healer stores nothing and changes no file. Each round reads what the leaders say, and takes at most one step in each cluster.
 //! The leader refuses that step if anything has changed since it spoke. So healers need not know of each other, and one may be
 //! killed, paused or cut off at any point. See journal/healing.md.
 
 mod cases;
 mod evidence;
+mod spells;
 mod steps;
 #[cfg(test)]
 mod tests;
 mod turns;
 
-use super::census::Reach;
+use super::census::{Reach, stands_by};
 use super::files::{Misuse, write_whole};
 use super::holds::founded;
 use super::leading;
@@ -19,11 +20,12 @@ use super::rolls::Rolls;
 use super::scope::{Exit, Scope, count};
 use super::work::{Hindrance, Work};
 use anyhow::{Context, Result};
-use cases::Survey;
+use cases::{Step, Survey};
 use caulk_fleet::Lock;
 use caulk_server::units::parse_duration;
 use futures_util::future::join_all;
 use serde_json::json;
+use spells::Spells;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{Write, stderr};
 use std::path::PathBuf;
@@ -58,16 +60,18 @@ struct Round {
     is_busy: bool,
     /// The clusters that have a member which is due, and is not yet replaced.
     unhealed: BTreeSet<String>,
+    /// Their addresses. No leader knows of a machine that has only spares.
+    unfit_spares: BTreeSet<String>,
 }
 
 impl HealArgs {
     pub async fn run(self, scope: &Scope) -> Result<Exit> {
         let (work, began) = (Work::new(&self.reach, &read_lock(scope)?)?, Instant::now());
-        let (mut rolls, mut said) = (Rolls::default(), BTreeSet::new());
+        let (mut rolls, mut spells, mut said) = (Rolls::default(), Spells::default(), BTreeSet::new());
         let (mut steps, mut leaders) = (0, 0);
         loop {
             work.forget_hindrances();
-            let round = match self.round(&work, scope, &mut rolls).await {
+            let round = match self.round(&work, scope, &mut rolls, &mut spells).await {
                 // A lock that is being replaced, or a full disk, must not end the watch. The metrics grow old.
                 Err(error) if self.watch.is_some() => {
                     _ = writeln!(stderr(), "Warning: {error:#}");
@@ -92,13 +96,20 @@ impl HealArgs {
         }
     }
 
-    async fn round(&self, work: &Work<'_>, scope: &Scope, rolls: &mut Rolls) -> Result<Round> {
+    async fn round(
+        &self,
+        work: &Work<'_>,
+        scope: &Scope,
+        rolls: &mut Rolls,
+        spells: &mut Spells,
+    ) -> Result<Round> {
         let mut lock = read_lock(scope)?;
         let renewed = rolls.renewed(&work.asker, &lock).await;
         let earlier = std::mem::replace(rolls, renewed);
-        rolls.enter_in(&mut lock, false);
+        rolls.enter_in(&mut lock);
+        spells.note(rolls);
         let (lock, mut round) = (&lock, Round::default());
-        let survey = Survey::new(lock, rolls);
+        let survey = Survey::new(lock, rolls, spells);
         let is_selected = |name: &String| scope.selection().takes(lock, name);
 
         // Every cluster counts for the turns, whatever is selected.
@@ -125,12 +136,18 @@ impl HealArgs {
             if !scope.selection().takes_member(lock, name, &case.old.machine) {
                 continue;
             }
-            let standing_before = earlier.0.get(name).and_then(|it| it.standing.as_deref());
+            let standing_before = earlier.of(name).and_then(|it| it.standing.as_deref());
             let Some(step) = work.note(name, turns.step_for(&case, standing_before)) else { continue };
             round.is_busy = true;
             due.extend(step.map(|step| (step, case, seen)));
         }
-        let take = async |(step, case, seen): &(_, _, _)| steps::take(work, *step, case, seen).await;
+        let take = async |&(step, case, ref seen): &(_, _, _)| match step {
+            Step::Remove => {
+                steps::take(work, step, &case, &evidence::examine_afresh(work, &survey, case, seen).await?)
+                    .await
+            }
+            _ => steps::take(work, step, &case, seen).await,
+        };
         for (taken, (_, case, _)) in join_all(due.iter().map(take)).await.into_iter().zip(&due) {
             round.steps += usize::from(work.note(case.name, taken).is_some());
         }
@@ -144,6 +161,12 @@ impl HealArgs {
             work.note::<()>(name, Err(Hindrance::no_writes()));
         }
         if let Some(path) = &self.metrics {
+            let spares = founded(lock).filter(|(name, _)| is_selected(name));
+            let spares = spares.flat_map(|(name, it)| it.spares.iter().map(move |spare| (name, spare)));
+            let unfit = async |(name, spare): (&String, _)| {
+                (!stands_by(&work.asker, lock, name, spare).await).then(|| lock.peer_url(spare))
+            };
+            round.unfit_spares = join_all(spares.map(unfit)).await.into_iter().flatten().collect();
             write_whole(path, &metrics(&survey, &round, is_selected))?;
         }
         Ok(round)
@@ -168,17 +191,17 @@ fn metrics(survey: &Survey, round: &Round, is_selected: impl Fn(&String) -> bool
     page += &format!("caulk_heal_timestamp_seconds {now}\n");
     page += &head(
         "caulk_heal_spares",
-        "1 if the cluster has an unused spare, on a machine that is not known to be silent.",
+        "1 if the cluster has an unused spare that answers, and is fit for a heal.",
     );
     for name in clusters {
-        for (role, has_one) in survey.spares_left(name) {
+        for (role, has_one) in survey.spares_left(name, &round.unfit_spares) {
             page +=
                 &format!("caulk_heal_spares{{cluster=\"{name}\",role=\"{role}\"}} {}\n", u8::from(has_one));
         }
     }
     page += &head(
         "caulk_heal_overdue",
-        "1 if a member has been silent for longer than `after`, and is still listed.",
+        "1 if a member has been silent for longer than `after`, and has not been replaced.",
     );
     for name in clusters {
         page += &format!(

@@ -2,6 +2,7 @@
 
 use super::cases::{Step, Survey};
 use super::evidence::check;
+use super::spells::Spells;
 use super::turns::Turns;
 use super::{Round, metrics};
 use crate::fleet::rolls::Rolls;
@@ -24,6 +25,7 @@ const LONG: u64 = 60_000;
 struct World {
     lock: Lock,
     rolls: Rolls,
+    spells: Spells,
     /// What each process says to the healer, by address.
     own: BTreeMap<String, Status>,
     standing_before: &'static str,
@@ -52,14 +54,18 @@ fn world() -> World {
             takes_writes: true,
             ..status
         };
-        rolls.0.insert(name.clone(), leader);
+        rolls.0.insert(name.clone(), leader.into());
     }
-    World { lock, rolls, own, standing_before: "1" }
+    World { lock, rolls, spells: Spells::default(), own, standing_before: "1" }
 }
 
 impl World {
+    fn survey(&self) -> Survey<'_> {
+        Survey::new(&self.lock, &self.rolls, &self.spells)
+    }
+
     fn leader(&mut self, name: &str) -> &mut Status {
-        self.rolls.0.get_mut(name).unwrap()
+        &mut self.rolls.0.get_mut(name).unwrap().status
     }
 
     fn own(&mut self, member: &Member) -> &mut Status {
@@ -76,7 +82,8 @@ impl World {
     /// What the leaders say of all on the machines whose names begin so.
     fn hear(&mut self, machines: &str, answers: bool, for_ms: u64) {
         for (name, member) in self.lock.members().filter(|(_, it)| it.machine.starts_with(machines)) {
-            let (leader, address) = (self.rolls.0.get_mut(name).unwrap(), self.lock.peer_url(member));
+            let (leader, address) =
+                (&mut self.rolls.0.get_mut(name).unwrap().status, self.lock.peer_url(member));
             let members = leader.members.iter_mut().map(|it| (&it.address, &mut it.contact));
             let all = members.chain(leader.keepers.iter_mut().map(|it| (&it.address, &mut it.contact)));
             all.filter(|it| *it.0 == address).for_each(|it| *it.1 = Some(Contact { answers, for_ms }));
@@ -105,7 +112,7 @@ impl World {
     }
 
     fn next(&self, name: &str) -> Result<Option<Step>, String> {
-        let survey = Survey::new(&self.lock, &self.rolls);
+        let survey = self.survey();
         let ready = |name| {
             let Some(case) = survey.case(name)? else { return Ok(None) };
             let own = |it| Some((it, self.own.get(&self.lock.peer_url(it))?));
@@ -236,7 +243,7 @@ fn no_rack_gets_a_majority() {
     for old in world().lock.clusters["small"].members.clone() {
         let mut world = world();
         world.kill(&old);
-        let survey = Survey::new(&world.lock, &world.rolls);
+        let survey = world.survey();
         let (name, cluster) = world.lock.clusters.get_key_value("small").unwrap();
         match survey.case(name) {
             Ok(case) => assert_eq!(case.unwrap().spare.machine[..1], old.machine[..1]),
@@ -283,7 +290,7 @@ fn machines_take_turns_also_between_healers_that_see_different_things() {
 #[test]
 fn a_leader_is_moved_only_after_it_has_led_a_whole_cluster_for_long() {
     let mut world = world();
-    let may_move = |world: &World| Survey::new(&world.lock, &world.rolls).may_change_leader("x");
+    let may_move = |world: &World| world.survey().may_change_leader("x");
     assert!(!may_move(&world));
     let other = world.lock.clusters["x"].members.iter().find(|it| it.rank != 1).unwrap().clone();
     world.leader("x").address = world.lock.peer_url(&other);
@@ -313,9 +320,9 @@ fn a_spare_that_dies_in_use_is_reported() {
     let (address, spare) =
         (world.lock.peer_url(&old), world.lock.clusters["x"].spare_voter().unwrap().clone());
     world.leader("x").members.retain(|it| it.address != address);
-    assert!(!Survey::new(&world.lock, &world.rolls).has_one_overdue("x"));
+    assert!(!world.survey().has_one_overdue("x"));
     world.kill(&spare);
-    let survey = Survey::new(&world.lock, &world.rolls);
+    let survey = world.survey();
     assert!(survey.has_one_overdue("x"));
     let page = metrics(&survey, &Round::default(), |it| *it == name);
     assert!(page.contains("\"voter\"} 0") && page.contains("\"keeper\"} 1"), "{page}");
@@ -325,7 +332,7 @@ fn a_spare_that_dies_in_use_is_reported() {
 #[test]
 fn a_healer_vouches_only_for_what_it_has_heard() {
     let mut world = world();
-    let page = |world: &World| metrics(&Survey::new(&world.lock, &world.rolls), &Round::default(), |_| true);
+    let page = |world: &World| metrics(&world.survey(), &Round::default(), |_| true);
     let is_blind = |page: &str| page.contains("\ncaulk_heal_timestamp_seconds 0\n");
     assert!(page(&world).contains("cluster=\"x\""));
     world.rolls.0.remove("x");
@@ -391,7 +398,7 @@ fn the_lead_is_not_moved_into_a_larger_rack() {
     let other = (planned + 1) % members.len();
     let members = &mut world.lock.clusters.get_mut("x").unwrap().members;
     (members[planned].rank, members[other].rank) = (members[other].rank, 1);
-    assert!(!Survey::new(&world.lock, &world.rolls).may_change_leader("x"));
+    assert!(!world.survey().may_change_leader("x"));
 }
 
 #[test]
@@ -412,4 +419,92 @@ fn a_spare_that_answers_the_healer_is_not_taken_for_dead() {
     let spare = world.lock.clusters["x"].spare_voter().unwrap().clone();
     world.hear(&spare.machine, false, LONG);
     world.waits("x", "its leader does not hear it");
+}
+
+/// H2712.
+#[test]
+fn a_keeper_that_has_been_removed_is_replaced_though_it_runs_again() {
+    let mut world = world();
+    assert!(!world.survey().has_one_overdue("x"));
+    world.leader("x").keepers.remove(0);
+    assert_eq!(world.next("x"), Ok(Some(Step::Finish)));
+    assert!(world.survey().has_one_overdue("x"));
+
+    // A removed voter's process has the spare's ports.
+    let spare = world.lock.clusters["x"].spare_keeper().unwrap().clone();
+    world.own(&spare).data_dir = format!("{}0", spare.dir);
+    world.waits("x", "restart its unit");
+}
+
+/// H3102.
+#[test]
+fn a_member_whose_disk_hangs_is_replaced_and_such_a_spare_is_not_used() {
+    let (mut world, old) = before(Step::Begin);
+    world.own.insert(world.lock.peer_url(&old), Status { disk_hangs: true, ..Status::default() });
+    assert_eq!(world.next("x"), Ok(Some(Step::Begin)));
+    world.own(&world.lock.clusters["x"].spare_voter().unwrap().clone()).disk_hangs = true;
+    world.waits("x", "has trouble with its disk");
+}
+
+/// H3103.
+#[test]
+fn silence_adds_up_under_changing_leaders_until_one_hears_the_member() {
+    let (mut world, old) = before(Step::Begin);
+    let lead_for_a_while = |world: &mut World, answers, for_ms| {
+        world.rolls.0.values_mut().for_each(|it| it.status.term += 1);
+        world.hear("", true, LONG / 3);
+        world.hear(&old.machine, answers, for_ms);
+        // Another round under the same leader adds nothing.
+        (0..2).for_each(|_| world.spells.note(&world.rolls));
+        world.next("x") == Ok(Some(Step::Begin))
+    };
+    for heard in [(true, 1), (false, 1)] {
+        assert!(
+            !lead_for_a_while(&mut world, false, LONG / 3) && !lead_for_a_while(&mut world, false, LONG / 3)
+        );
+        assert!(!lead_for_a_while(&mut world, heard.0, heard.1));
+    }
+    assert_eq!([(); 3].map(|()| lead_for_a_while(&mut world, false, LONG / 3)), [false, false, true]);
+    // No leader has yet led for long.
+    let other = world.lock.clusters["y"].members.iter().find(|it| it.rank != 1).unwrap().clone();
+    world.leader("y").address = world.lock.peer_url(&other);
+    assert!(!world.survey().may_change_leader("y"));
+}
+
+/// H3104.
+#[test]
+fn a_machine_that_is_alone_in_its_rack_is_healed() {
+    let (mut world, old) = before(Step::Begin);
+    world.lock.machines.get_mut(&old.machine).unwrap().rack = "d".into();
+    assert_eq!(world.next("x"), Ok(Some(Step::Begin)));
+    let neighbour = world.voter("y", 0);
+    world.lock.machines.get_mut(&neighbour.machine).unwrap().rack = "d".into();
+    world.kill(&neighbour);
+    world.waits("x", "rack d is dark");
+}
+
+/// H2710.
+#[test]
+fn without_a_leader_a_heal_is_written_down_only_if_the_spare_has_a_log_or_the_old_voter_is_given_up() {
+    let (mut world, old) = before(Step::Remove);
+    let (address, leader) = (world.lock.peer_url(&old), world.leader("x"));
+    leader.members.retain(|it| it.address != address);
+    leader.members.iter_mut().for_each(|it| it.kind = MemberKind::Voter);
+    leader.takes_writes = false;
+    let is_recorded = |world: &World, given_up: &str| {
+        let mut lock = world.lock.clone();
+        let healed = world.rolls.record_in(&mut lock, |host| host == given_up);
+        assert_eq!(healed.is_empty(), lock == world.lock);
+        healed == ["x"] && lock.clusters["x"].on(&old.machine).is_none()
+    };
+    assert!(!is_recorded(&world, "") && is_recorded(&world, &old.machine));
+    world.rolls.0.get_mut("x").unwrap().with_a_log = world.lock.clusters["x"].members.clone();
+    assert!(!is_recorded(&world, ""));
+    world.rolls.0.get_mut("x").unwrap().with_a_log = world.lock.clusters["x"].spares.clone();
+    assert!(is_recorded(&world, ""));
+
+    // A plan has meanwhile made the same move.
+    let cluster = world.lock.clusters.get_mut("x").unwrap();
+    cluster.members.push(Member { replaces: Some(old.machine.clone()), ..cluster.spares.remove(0) });
+    assert!(is_recorded(&world, ""));
 }

@@ -15,7 +15,7 @@ pub enum Render {
     Systemd(systemd::Systemd),
     /// Manifests for `kubectl apply`. The scheduler then places the members, so the other fleet commands do not reach them
     Kubernetes(kubernetes::Kubernetes),
-    /// Targets for Prometheus's file_sd_configs, labelled with cluster, machine, rack and role
+    /// Targets for Prometheus's file_sd_configs, labelled with cluster, machine, rack, role and heal
     Prometheus,
     /// Each cluster's client URLs, as JSON. During a move they are those of the old members and the new
     Endpoints,
@@ -60,9 +60,14 @@ fn targets(lock: &Lock, selection: Selection) -> Value {
     Value::from_iter(members.map(|(cluster, member)| {
         let machine = lock.machine_of(member);
         let role = if member.keeper.is_some() { "keeper" } else { "voter" };
-        json!({
+        let mut target = json!({
             "targets": [format!("{}:{}", machine.address(), member.client_port)],
             "labels": {"__scheme__": scheme, "cluster": cluster, "machine": member.machine, "rack": machine.rack, "role": role},
-        })
+        });
+        // So that an alert can miss a healer that has never run.
+        if lock.heal.is_some() {
+            target["labels"]["heal"] = "on".into();
+        }
+        target
     }))
 }

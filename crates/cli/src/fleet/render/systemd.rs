@@ -1,12 +1,12 @@
 //! `caulk fleet render systemd`. It writes among other people's units, so it signs each file with a hash of its text, and
 //! touches none whose first line is not that.
 
-use crate::fleet::census::{Reach, see};
+use crate::fleet::census::{Identity, Reach, client_url, is_beside, lists, see};
 use crate::fleet::files::{Misuse, write_whole};
 use crate::fleet::member::NO_MEMBER;
 use crate::fleet::scope::{Exit, Scope, count};
-use anyhow::{Context, Result, ensure};
-use caulk_fleet::{Cluster, Lock, Member};
+use anyhow::{Context, Result, bail, ensure};
+use caulk_fleet::{Cluster, Lock, Member, Tls};
 use futures_util::future::join_all;
 use serde_json::json;
 use std::collections::BTreeMap;
@@ -44,17 +44,27 @@ impl Systemd {
         let machine = lock.find_machine(&self.machine);
         let machine =
             machine.with_context(|| Misuse(format!("the fleet has no machine {}", self.machine)))?;
+        if let Some(path) = lock.tls.iter().flat_map(Tls::paths).find(|it| !it.starts_with('/')) {
+            bail!(Misuse(format!(
+                "a unit needs absolute paths, and `tls` has {path:?}. Correct the fleet file, and plan"
+            )));
+        }
         fs::create_dir_all(&self.out).with_context(|| format!("cannot make {}", self.out.display()))?;
         let present = self.own_units().with_context(|| format!("cannot read {}", self.out.display()))?;
-        let mut wanted = present.clone();
+        let (mut wanted, mut changed) = (present.clone(), Vec::new());
         wanted.retain(|unit, _| {
             !cluster_of(unit).is_some_and(|it| scope.selection().takes_member(lock, it, machine))
         });
         for (name, member) in scope.selection().members(lock).filter(|(_, member)| member.machine == *machine)
         {
             let unit = [PREFIXES[usize::from(member.keeper.is_some())], name, SUFFIX].concat();
-            wanted.insert(unit, self.unit(&lock.clusters[name], member)?);
+            let text = self.unit(&lock.clusters[name], member)?;
+            changed.extend(
+                present.get(&unit).is_some_and(|it| *it != text).then(|| (unit.clone(), name, member)),
+            );
+            wanted.insert(unit, text);
         }
+        let outdated = self.outdated(lock, changed).await;
         let in_use = self.in_use(lock, machine, present.keys().filter(|it| !wanted.contains_key(*it))).await;
         wanted.extend(in_use.iter().map(|&unit| (unit.clone(), present[unit].clone())));
         wanted.remove(HEALER);
@@ -80,6 +90,9 @@ impl Systemd {
             removed.len(),
             stop.unwrap_or_default()
         );
+        if !outdated.is_empty() {
+            text += &format!("\n    systemctl restart {}", outdated.join(" "));
+        }
         for unit in &in_use {
             text += &format!(
                 "\nLeave {unit} running. Its cluster has a member or a keeper here that this lock lacks, as after a heal that \
@@ -88,7 +101,7 @@ impl Systemd {
         }
         scope.print(
             &text,
-            &json!({"units": wanted.len(), "added": added, "removed": removed, "in_use": in_use}),
+            &json!({"units": wanted.len(), "added": added, "removed": removed, "to_restart": outdated, "in_use": in_use}),
         )?;
         Ok(if in_use.is_empty() { Exit::Done } else { Exit::NeedsPerson })
     }
@@ -112,6 +125,20 @@ impl Systemd {
             .then_some(unit)
         };
         join_all(units.map(check)).await.into_iter().flatten().collect()
+    }
+
+    /// Those of the `changed` units whose process has another directory, and is none that its cluster still has. A restart would
+    /// empty any other if this lock were the wrong one.
+    async fn outdated(&self, lock: &Lock, changed: Vec<(String, &String, &Member)>) -> Vec<String> {
+        let Ok(asker) = self.reach.asker(lock.tls.as_ref()) else { return Vec::new() };
+        let check = async |(unit, name, member)| {
+            let own = asker.status(client_url(lock, member)).await.status.ok();
+            let own = own.filter(|it| is_beside(member, &it.data_dir))?;
+            let seen = see(&asker, lock, name).await;
+            let (_, leader) = seen.leader().filter(|_| seen.identity() == Identity::AsRecorded)?;
+            (!lists(leader, &own.address)).then_some(unit)
+        };
+        join_all(changed.into_iter().map(check)).await.into_iter().flatten().collect()
     }
 
     /// By name.

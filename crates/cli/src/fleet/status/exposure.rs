@@ -3,7 +3,6 @@
 use super::cause::{Cause, Section};
 use crate::fleet::census::Seen;
 use crate::fleet::scope::{count, some_of};
-use caulk_node::MemberKind;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A note, since whatever keeps a voter from counting has a cause of its own, which sets the exit code.
@@ -28,13 +27,10 @@ pub fn causes(clusters: &[Seen]) -> Vec<Cause> {
 
 /// A lock that lacks some of the members cannot say where they are.
 fn needed_by<'a>(seen: &Seen<'a>) -> BTreeSet<&'a str> {
-    if !seen.lock_knows_every_member() {
-        return BTreeSet::new();
-    }
-    let votes = |member| seen.record_of(member).is_some_and(|it| it.kind != MemberKind::Learner);
-    let counting = seen.heard().filter(|(member, status)| votes(*member) && status.counts);
+    let voters = seen.voters().unwrap_or_default();
+    let counting = seen.heard().filter(|(member, status)| voters.contains(member) && status.counts);
     let racks = Vec::from_iter(counting.map(|(member, _)| seen.lock.machine_of(member).rack.as_str()));
-    needed_racks(seen.cluster.members.iter().filter(|member| votes(*member)).count(), &racks)
+    needed_racks(voters.len(), &racks)
 }
 
 /// Those without which no majority of the `voters` is left. `counting` has the rack of each voter that counts.

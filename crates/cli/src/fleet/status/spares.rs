@@ -1,7 +1,7 @@
 //! Heals that the lock has missed, and clusters that the next death would find without a spare.
 
 use super::cause::{Cause, Section};
-use crate::fleet::census::{Seen, ask, is_beside};
+use crate::fleet::census::{Seen, stands_by};
 use crate::fleet::scope::some_of;
 use crate::fleet::work::Work;
 use futures_util::future::join_all;
@@ -19,11 +19,8 @@ pub fn unrecorded(healed: &[String], clusters: &[Seen]) -> Option<Cause> {
 pub async fn lacking(work: &Work<'_>, clusters: &[Seen<'_>]) -> Option<Cause> {
     let lacks_one = async |seen: &Seen<'_>| {
         let keeper = seen.cluster.planned_keepers().next().map(|_| seen.cluster.spare_keeper());
-        // A replaced member that has come back keeps the ports which a later plan gave to the spare.
         let runs = async |spare| match spare {
-            Some(spare) => ask(&work.asker, seen.lock, seen.name, spare)
-                .await
-                .is_ok_and(|it| !is_beside(spare, &it.data_dir)),
+            Some(spare) => stands_by(&work.asker, seen.lock, seen.name, spare).await,
             None => false,
         };
         let run = join_all([seen.cluster.spare_voter()].into_iter().chain(keeper).map(runs)).await;

@@ -5,11 +5,14 @@ mod backups;
 mod broken_moves;
 mod consent;
 mod healing;
+mod heals_half_done;
 mod holds;
 mod keepers;
 mod kubernetes;
 mod restores;
+mod spared;
 mod trial;
+mod upheavals;
 mod wrong_locks;
 
 use crate::{Running, outcome};

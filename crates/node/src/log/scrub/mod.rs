@@ -57,6 +57,8 @@ pub struct Scrubber {
     makes_way: Arc<AtomicBool>,
     /// The last one in which this node, as a learner, has had the whole log and begun to read it back.
     read_back_in: Option<Tenure>,
+    /// The administrator has asked for another such reading, which has yet to begin.
+    pub is_asked_anew: bool,
     /// As many as the storage had counted when the blank space was last looked at.
     segments_carried: u64,
 }
@@ -120,6 +122,7 @@ impl Scrubber {
             resumption: None,
             makes_way: Arc::default(),
             read_back_in: None,
+            is_asked_anew: false,
             segments_carried: 0,
         }
     }
@@ -178,11 +181,12 @@ impl Open {
     }
 
     /// A member may be given up on a learner's word. So that begins a first pass anew once it has fetched the log, and again if it is
-    /// added again. Returns its tenure until it has.
+    /// added again. Any member does so when it is asked to. Returns its tenure until it has.
     pub(super) fn owes_a_reading(&self, context: &Context) -> Option<Tenure> {
         let (configuration, me) = (self.consensus.configuration(), context.contacts.me());
-        let tenure = configuration.learners().contains(me).then(|| configuration.tenure(me));
-        tenure.filter(|_| tenure != self.scrubber.read_back_in)
+        let is_new = configuration.learners().contains(me)
+            && Some(configuration.tenure(me)) != self.scrubber.read_back_in;
+        (is_new || self.scrubber.is_asked_anew).then(|| configuration.tenure(me))
     }
 
     /// About how long the first pass will still take.

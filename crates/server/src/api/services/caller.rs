@@ -95,6 +95,11 @@ impl Backend {
         backend
     }
 
+    /// Whether it has the certificate that may `init` and `recover`, and is no user.
+    pub(super) fn shows_only_the_administrators_certificate(&self) -> bool {
+        self.caller.has_administrators_certificate && matches!(self.caller.credential, Credential::Anonymous)
+    }
+
     /// Demands the administrator: a user with the root role, or the certificate that may `init` and `recover`.
     /// While authentication is off, anyone passes. It takes a quorum to be sure of the user.
     pub async fn require_administrator(&self) -> Answer<()> {

@@ -215,6 +215,12 @@ pub async fn time_to_live(
     backend: Arc<Backend>,
     pb::LeaseTimeToLiveRequest { id, keys }: pb::LeaseTimeToLiveRequest,
 ) -> Answer<pb::LeaseTimeToLiveResponse> {
+    // A healer reads holds by this. Any user may ask as much.
+    let backend = if !keys && backend.shows_only_the_administrators_certificate() {
+        Arc::new(backend.as_node())
+    } else {
+        backend
+    };
     let response = backend.run(Command::TimeToLive { lease: LeaseId(id), keys }).await?;
     let Outcome::TimeToLive { ttl_seconds, granted_seconds, keys } = response.outcome else {
         return Err(mismatch());

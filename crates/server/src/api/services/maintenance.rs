@@ -1,8 +1,9 @@
-//! The Maintenance calls that concern the data: hashes, backups, and a defragmentation with nothing to do.
+//! The Maintenance calls that concern the data: hashes, backups, a reading of the disk, and a defragmentation with nothing to do.
 
 use super::spool::{self, DataDir};
 use super::{Answer, Backend, ETCD_MINOR_VERSION, mismatch};
 use crate::backup;
+use crate::proto::caulk::{VerifyRequest, VerifyResponse};
 use crate::proto::etcdserverpb as pb;
 use caulk_node::kv::{Command, Outcome, Revision};
 use caulk_node::{Reply, Request};
@@ -13,6 +14,13 @@ use std::sync::Arc;
 pub async fn defragment(backend: Arc<Backend>, _: pb::DefragmentRequest) -> Answer<pb::DefragmentResponse> {
     backend.require_administrator_if_enabled().await?;
     Ok(pb::DefragmentResponse { header: backend.header(backend.local_revision().await?) })
+}
+
+pub async fn verify(backend: Arc<Backend>, _: VerifyRequest) -> Answer<VerifyResponse> {
+    backend.require_administrator().await?;
+    let passes = backend.handle.verify_anew().await;
+    let unfit = || tonic::Status::failed_precondition("caulk: this node has no log that it could verify");
+    Ok(VerifyResponse { scrub_passes: passes.ok_or_else(unfit)? })
 }
 
 pub async fn hash(backend: Arc<Backend>, _: pb::HashRequest) -> Answer<pb::HashResponse> {

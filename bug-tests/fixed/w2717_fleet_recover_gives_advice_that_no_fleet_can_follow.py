@@ -1,7 +1,6 @@
 """Two of a cluster's three machines are gone for good, and the operator runs `fleet recover --without`.
 
-What happens: it finds no plan, and asks for `--endpoints` and blank nodes, which no command of a fleet takes.
-What should: it makes a plan, or says to retire the machines first.
+It must make a plan, or say to retire the machines first. No command of a fleet takes `--endpoints`.
 """
 
 import time

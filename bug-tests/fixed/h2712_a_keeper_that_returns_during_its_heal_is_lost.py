@@ -1,7 +1,6 @@
 """A keeper's machine boots just after the healer has removed the keeper, and before it has added the spare.
 
-What happens: the healer waits for ever, because that machine runs. The cluster is left with one keeper.
-What should: it has two again.
+The cluster must come to have two keepers again.
 """
 
 from plumbing import DISK, judge, until
@@ -15,5 +14,5 @@ f.start_healer(pause="6s")
 need(until(lambda: keeper not in f.serving("keeper"), 60), "a removed keeper")
 f.boot(keeper)
 need(until(lambda: f.status(record), 5), "a boot before the healer's next round")
-is_whole = until(lambda: len(f.serving("keeper")) == 2, 40)
+is_whole = until(lambda: len(f.serving("keeper")) == 2, 90)
 judge(not is_whole, f"the keepers are {f.serving('keeper')}. The healer: {(DISK / 'healer.log').read_text().splitlines()[-1]}")

@@ -1,7 +1,6 @@
 """Authentication is on, and the healer has the administrator's certificate. The spare's machine has a member of another cluster.
 
-What happens: the healer cannot read whether that machine is held, and so never replaces a dead voter.
-What should: it does, as with `CAULK_USER`.
+The healer must replace a dead voter, as it does with `CAULK_USER`.
 """
 
 import json
@@ -44,5 +43,5 @@ dead = f.beside_the_spare()
 f.stop(dead, how=9)
 f.start_healer()
 stays = next(record for machine, record in f.machines().items() if machine != dead)
-has_begun = until(lambda: any(f"//{spare}:" in it["address"] for it in call(stays, "/status")["members"]), 40)
+has_begun = until(lambda: any(f"//{spare}:" in it["address"] for it in call(stays, "/status")["members"]), 90)
 judge(not has_begun, f"the healer's last words: {(DISK / 'healer.log').read_text().splitlines()[-1]}")

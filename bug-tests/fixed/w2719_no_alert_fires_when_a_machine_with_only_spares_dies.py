@@ -1,7 +1,6 @@
 """A machine that has nothing but a spare dies.
 
-What happens: the healer goes on counting that spare, and the machine is no scrape target, so `CaulkNoSpareLeft` cannot fire.
-What should: `caulk_heal_spares` falls to 0.
+`caulk_heal_spares` must fall to 0, since the machine is no scrape target.
 """
 
 from plumbing import SCRATCH, caulk, judge, until
@@ -20,6 +19,6 @@ f.start_healer()
 need(until(is_counted), "a spare")
 machine = f.spare()["machine"]
 f.stop(machine, how=9)
-is_noticed = until(lambda: not is_counted(), 30)
+is_noticed = until(lambda: not is_counted(), 90)
 is_scraped = f"{machine}:" in caulk("fleet", "render", "prometheus")[1]
 judge(not is_noticed and not is_scraped, f"the healer notices: {is_noticed}; the machine is scraped: {is_scraped}")

@@ -1,7 +1,6 @@
 """A healer replaces one of three voters. Before anybody plans, the other two die for good. The former spare has every write.
 
-What happens: once the dead are retired and the lock is handed out, `fleet recover` says "4 members must answer, not 3".
-What should: it recovers the cluster.
+Once the dead are retired and the lock is handed out, `fleet recover` must recover the cluster.
 """
 
 import time

@@ -1,7 +1,6 @@
 """Fleet files have values that YAML or the resolver reads in an unexpected way.
 
-What happens: each is planned with no complaint. `007` becomes `7`, and two spellings of one address pass for two machines.
-What should: each is kept as it was written, or refused.
+Each must be kept as it was written, or refused.
 """
 
 import os

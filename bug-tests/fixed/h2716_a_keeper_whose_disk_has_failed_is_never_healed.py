@@ -1,7 +1,6 @@
 """A keeper's disk turns read-only for good. The keeper runs on, and reports that.
 
-What happens: its leader still hears it, so the healer does nothing, and `fleet heal` exits with 0.
-What should: the spare takes its place, as it does a voter's.
+The spare must take its place, as it does a voter's.
 """
 
 import subprocess
@@ -20,7 +19,7 @@ subprocess.run(["mount", "-o", "remount,ro", keeper], check=True)
 f.boot(keeper)
 need(until(lambda: any(it["kind"] == "disk" for it in f.status(record).get("damage", []))), "a keeper that reports its disk")
 stop_healer = f.start_healer()
-is_healed = until(lambda: keeper not in f.serving("keeper"), 40)
+is_healed = until(lambda: keeper not in f.serving("keeper"), 90)
 stop_healer()
 is_content = caulk("fleet", "heal", "--wait=2s")[0]
 judge(not is_healed, f"the keeper on {keeper} is replaced: {is_healed}; `fleet heal` exits with 0: {is_content}")

@@ -1,7 +1,6 @@
 """One of five voters is dead, so the outage of a rack with two others would stop the cluster. A heal begins.
 
-What happens: `fleet status` stops saying so once the spare is a learner.
-What should: it says so until the spare votes.
+`fleet status` must say so until the spare votes.
 """
 
 from plumbing import caulk, judge, until
@@ -27,6 +26,6 @@ def has_a_learner():
 f.stop(dead, how=9)
 need(until(warns), "a warning before the heal")
 need(until(has_a_learner, 40), "a heal")
-still_warns = until(warns, 5)
+still_warns = until(warns)
 need(f.serving("learner"), "a spare that does not vote yet")
 judge(not still_warns, f"it warns of rack {needed} while the spare is a learner: {still_warns}")
