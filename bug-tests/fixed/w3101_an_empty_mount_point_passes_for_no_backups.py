@@ -14,7 +14,7 @@ folder = SCRATCH / "backups"
 f.file["backups"] = {"to": str(folder)}
 folder.mkdir()
 (SCRATCH / "fstab").write_text(f"LABEL=backups {folder} xfs nofail 0 2\n")
-need(subprocess.run(["mount", "--bind", SCRATCH / "fstab", "/etc/fstab"]).returncode == 0, "an /etc/fstab of its own")
+need(subprocess.run(["mount", "--bind", SCRATCH / "fstab", "/etc/fstab"], check=False).returncode == 0, "an /etc/fstab of its own")
 f.plan()
 f.start_units()
 is_founded, said = caulk("fleet", "apply", "--found", "--wait=30s")
