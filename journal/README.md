@@ -154,6 +154,7 @@ The entries assume that you know Raft and etcd, and these six things.
 - [Lease renewals are logged, on a clock that stops](leases.md)
 - [Most renewals of leases need no entry](renewals-without-entries.md)
 - [Renewals under overload](renewals-under-overload.md)
+- [A huge deletion gets a preface](prefaces.md)
 - [Calls that would miss their deadlines are refused](deadlines-under-overload.md)
 - [A write outlives its leader](writes-in-flight.md)
 - [A token is a random number, and the log says whose it is](tokens.md)

@@ -20,6 +20,14 @@ The two changes were not measured apart.
 
 In the last run over a hundredth of the renewals waited for more than the 30 s by which the leader puts leases off. We take that for the cause, but did not trace it.
 
-**Cost.** When an overload ends, a dead holder's lease may end up to 9.5 s after that, and not 2 s. A renewal that waits for over 30 s can still lose its lease.
+**Cost.** When an overload ends, a dead holder's lease may end up to 9.5 s after that, and not 2 s.
 
 **Tests.** The last story of the script `a_lease_outlasts_the_wait_of_its_renewal`, and `the_leader_is_told_of_a_renewal_for_as_long_as_it_waits_for_its_turn`. `caulk-lab cliffs renewals` repeats the trial.
+
+## The limit of 30 s
+
+That limit was meant to keep a flood from holding a dead holder's lock for ever. But any limit ends a lease whose renewal was sent in time, which is a wrong answer, and a late lock is not. So it has been removed.
+A member tells only of renewals that really wait, in lines that are bounded and move. A word still holds for at most 10 s, so locks are released that soon after an overload.
+
+The cost is that a dead holder's lock lasts longer by the longest wait, however long that is. To spare such locks, a member would have to say whose renewals wait, and it does not know that of those which it has yet to read.
+The script has a story in which a renewal waits for a minute. The trial in the table was not repeated.

@@ -2,11 +2,6 @@
 
 Tests of the fixes showed these on real processes. Each takes minutes to stage, and time ran out before a program was written for it.
 
-## A million renewals before a change of leader
-
-The first change of leader after a million renewals took one step of 1.8 s, in which the node does nothing else. It restarts every lease that was renewed since the last change.
-The fix of [H2601](../bugs/h2601-each-election-scanned-every-lease.md) spares only the later changes. Restarting each lease when it is next looked at would spread that work. That was not tried.
-
 ## Thousands of holes on every disk
 
 If all five disks have thousands of damaged entries, each at other places, a repair fetches one hole in each round trip. No write is taken until it has come far enough, and nothing is lost.

@@ -2,7 +2,7 @@
 
 use crate::log::escape;
 use anyhow::{Context, Result, ensure};
-use caulk_node::kv::{Action, Effects};
+use caulk_node::kv::{Action, Effects, PartsSeen};
 use caulk_node::storage::{ASIDE_CHECKPOINT_PREFIX, ASIDE_PREFIX, Content, Directory, entries};
 use std::io::{BufWriter, Write, stdout};
 use std::path::{Path, PathBuf};
@@ -77,13 +77,14 @@ impl Aside {
         if !self.json {
             writeln!(out, "# {name}")?;
         }
+        let mut parts = PartsSeen::default();
         for batch in Directory::read_aside(path).with_context(|| format!("cannot read {}", path.display()))? {
             damaged += u64::from(batch.is_none());
             for entry in batch.iter().flat_map(entries) {
                 let Content::Data(payload) = &entry.content else { continue };
                 let (index, term) = (entry.id.index.0, entry.id.leader_id.term.0);
                 let effects =
-                    Effects::decode(payload).with_context(|| format!("cannot decode entry {index}"))?;
+                    parts.decode(payload).with_context(|| format!("cannot decode entry {index}"))?;
                 let revision = effects.revision().0;
                 for line in lines(&effects) {
                     if self.json {
@@ -113,7 +114,11 @@ fn lines(effects: &Effects) -> impl Iterator<Item = Line> {
         }
         _ => None,
     };
-    action.into_iter().chain(effects.changes().iter().map(|(record, _)| {
+    // Their names lie in the log that was kept.
+    let unnamed = Some(effects.omitted_deletions()).filter(|&count| count > 0);
+    let unnamed =
+        unnamed.map(|count| Line { op: "delete-more", value: Some(count.to_string()), ..Line::default() });
+    action.into_iter().chain(unnamed).chain(effects.changes().iter().map(|(record, _)| {
         let (key, version) = (Some(escape(record.key())), record.to_key_value());
         let lease = Some(version.lease.0).filter(|&lease| lease != 0);
         match record.is_deletion() {

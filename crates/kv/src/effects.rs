@@ -1,19 +1,22 @@
 //! What one entry of the log does to the store, and its bytes.
 //!
 //! ```text
-//! payload  revision clock offset id action change*
+//! payload  revision clock offset id omitted? action change*
 //! id       0 (none) | 1 process number | 1+step (the last id in the batch, with number + step)
+//! omitted  13 count (after count rank part nth hash)* (deletions that only the preface names; from version 5)
 //! action   0 | 1 lease ttl | 2 lease (renew) | 3 lease (revoke) | 4 revision (compact)
 //!          | 5 checkpoint? anchor (trim unit) | 6 bytes (a record of the log service) | 7 era
 //!          | 8 lease margin (renew) | 9 change (to users, roles or tokens: see `auth/change.rs`)
 //!          | 10 revision (a gap after it; from version 2)
 //!          | 11 revision term nonce kept_to (a resumption, with the revisions after that in doubt; from version 5)
+//!          | 12 bytes (a part of a preface, which is a list of deletions in the form of changes; from version 5)
 //! change   body prev | 0 0 shared rest prev (a deletion, whose key begins with `shared` bytes of the last change's)
 //! body     key 0 (a deletion) | key version created lease value
-//! prev     0 (none) | 1 offset | 2 revision place body | 3 (forgotten)
+//! prev     0 (none) | 1 offset | 2 revision place body | 3 (forgotten) | 5 part nth (in the preface; from version 5)
 //! ```
 //!
-//! The short form makes the deletion of a range less than half as long, and all writes wait while that is stored.
+//! The short form makes the deletion of a range less than half as long. A deletion that is still too long gets
+//! [a preface](crate::preface).
 
 use crate::api::{LeaseId, Margin, Revision};
 use crate::auth;
@@ -30,6 +33,9 @@ const SHORT_DELETION: [u8; 2] = [0, 0];
 /// Sharing fewer bytes saves none. Sharing more would let a small entry stand for very many.
 const SHARED_KEY_BYTES: RangeInclusive<usize> = 4..=127;
 
+/// It stands where an action would, so that an older program refuses the entry.
+const OMITTED: u8 = 13;
+
 /// What one entry does to the store. These, and not requests, are what the log holds.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Effects {
@@ -42,6 +48,27 @@ pub struct Effects {
     pub(crate) write_tag: WriteTag,
     pub(crate) action: Action,
     pub(crate) changes: Vec<(Record, PrevVersion)>,
+    pub(crate) omitted: Vec<Omission>,
+}
+
+/// Deletions that follow one another, and that an entry leaves to its preface.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Omission {
+    /// So many of the changes that are written out come before them.
+    pub after: usize,
+    pub count: usize,
+    /// Of the first key, before the entry: among the lease's keys if the entry ends one, and otherwise among all.
+    pub rank: usize,
+    pub first: Place,
+    /// Of the keys. The store and the preface must each give those that the leader meant.
+    pub hash: u32,
+}
+
+/// Where a preface tells of a change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Place {
+    pub(crate) part: LogOffset,
+    pub(crate) nth: usize,
 }
 
 /// What an entry does apart from changing keys.
@@ -81,6 +108,8 @@ pub enum Action {
     /// Comes before the gap that a person has accepted. The revisions after this one, up to the entry's own, may also have gone to
     /// writes that have vanished.
     Resumed(Revision, Resumed),
+    /// Carries a part of a [`Preface`](crate::Preface), which the store ignores.
+    Preface(Bytes),
 }
 
 /// Where to find the version that a change replaced.
@@ -94,6 +123,8 @@ pub enum PrevVersion {
     Inline(Record),
     /// Nowhere, because the copies would have made the entry too large. History before this change has ended.
     Forgotten,
+    /// The preface says where. See [`Effects::complete`].
+    InPreface(Place),
 }
 
 impl Effects {
@@ -148,7 +179,8 @@ impl Effects {
         self.write_tag = tag;
     }
 
-    /// Each put or deletion, in the order in which it was made.
+    /// Each put or deletion, in the order in which it was made. An [abridged](Effects::is_abridged) entry has every put, but only
+    /// some of its deletions.
     pub fn changes(&self) -> &[(Record, PrevVersion)] {
         &self.changes
     }
@@ -170,12 +202,46 @@ impl Effects {
         out.number(self.clock);
         out.number(self.offset);
         self.write_tag.encode(out);
+        if !self.omitted.is_empty() {
+            out.push(OMITTED);
+            out.number(self.omitted.len() as u64);
+            self.omitted.iter().for_each(|omission| omission.encode(out));
+        }
         self.action.encode(out);
         let mut last_key: &[u8] = &[];
         for (record, prev) in &self.changes {
-            encode_change(record, std::mem::replace(&mut last_key, record.key()), out);
-            prev.encode(out);
+            let last_key = std::mem::replace(&mut last_key, record.key());
+            if record.is_deletion() {
+                Effects::encode_deletion(record.key(), last_key, prev, out);
+            } else {
+                record.encode_body(out);
+                prev.encode(out);
+            }
         }
+    }
+
+    pub(crate) fn encode_deletion(key: &[u8], last_key: &[u8], prev: &PrevVersion, out: &mut Vec<u8>) {
+        let shared =
+            key.iter().zip(last_key).take(*SHARED_KEY_BYTES.end()).take_while(|(a, b)| a == b).count();
+        if SHARED_KEY_BYTES.contains(&shared) || key.is_empty() {
+            out.extend_from_slice(&SHORT_DELETION);
+            out.number(shared as u64);
+            out.bytes(&key[shared..]);
+        } else {
+            out.bytes(key);
+            out.number(0);
+        }
+        prev.encode(out);
+    }
+
+    /// All that comes before the changes.
+    pub(crate) fn without_changes(&self) -> Effects {
+        Effects { action: self.action.clone(), changes: Vec::new(), omitted: Vec::new(), ..*self }
+    }
+
+    /// The record of a deletion by this entry.
+    pub(crate) fn deletion(&self, key: &[u8]) -> Record {
+        Record::new(Header { modified: self.revision, offset: self.offset, ..Header::default() }, key, &[])
     }
 
     /// As `encode`, in the made-up version of the test of upgrades. It has one more kind of `prev`: 4, and then the
@@ -200,35 +266,53 @@ impl Effects {
     }
 
     /// The same. After each change, `taken` is told the size of the records so far, which a payload's own size does not show.
-    pub fn decode_metered(payload: &[u8], mut taken: impl FnMut(u64)) -> Result<Effects, Malformed> {
+    pub fn decode_metered(payload: &[u8], taken: impl FnMut(u64)) -> Result<Effects, Malformed> {
         let from = &mut Source(payload);
-        let mut effects = Effects::decode_head(from)?;
-        let (mut key, mut bytes) = (Vec::new(), 0);
+        let head = Effects::decode_head(from)?;
+        let changes = head.decode_changes(from, taken)?;
+        if changes.is_empty() && !head.omitted.is_empty() {
+            return Err(Malformed);
+        }
+        Ok(Effects { changes, ..head })
+    }
+
+    /// What a part of this entry's preface lists, as deletions by this entry.
+    pub(crate) fn decode_list(&self, list: &[u8]) -> Result<Vec<(Record, PrevVersion)>, Malformed> {
+        let listed = self.decode_changes(&mut Source(list), |_| ())?;
+        let is_sound =
+            |(record, prev): &(Record, PrevVersion)| record.is_deletion() && prev.place().is_none();
+        if listed.iter().all(is_sound) { Ok(listed) } else { Err(Malformed) }
+    }
+
+    fn decode_changes(
+        &self,
+        from: &mut Source,
+        mut taken: impl FnMut(u64),
+    ) -> Result<Vec<(Record, PrevVersion)>, Malformed> {
+        let (mut changes, mut key, mut bytes) = (Vec::<(Record, _)>::new(), Vec::new(), 0);
         while !from.is_empty() {
             let record = match decode_short_deletion(from)? {
                 Some((shared, rest)) => {
-                    let last_key = effects.changes.last().map_or(&[][..], |(last, _)| last.key());
+                    let last_key = changes.last().map_or(&[][..], |(last, _)| last.key());
                     key.clear();
                     key.extend_from_slice(last_key.get(..shared).ok_or(Malformed)?);
                     key.extend_from_slice(rest);
-                    let header =
-                        Header { modified: effects.revision, offset: effects.offset, ..Header::default() };
-                    Record::new(header, &key, &[])
+                    self.deletion(&key)
                 }
-                None => Record::decode_body(from, effects.revision, effects.offset)?,
+                None => Record::decode_body(from, self.revision, self.offset)?,
             };
             bytes += record.bytes();
             taken(bytes);
             #[cfg(feature = "next-version")]
             if let Some(rest) = from.0.strip_prefix(&[4]) {
                 from.0 = rest;
-                let offset = effects.offset.checked_sub(from.number()?).ok_or(Malformed)?;
-                effects.changes.push((record, PrevVersion::At(offset)));
+                let offset = self.offset.checked_sub(from.number()?).ok_or(Malformed)?;
+                changes.push((record, PrevVersion::At(offset)));
                 continue;
             }
-            effects.changes.push((record, PrevVersion::decode(from)?));
+            changes.push((record, PrevVersion::decode(from)?));
         }
-        Ok(effects)
+        Ok(changes)
     }
 
     /// A payload's action and revision. It decodes no change.
@@ -236,14 +320,27 @@ impl Effects {
         Effects::decode_head(&mut Source(payload)).map(|head| (head.action, head.revision))
     }
 
-    /// All that comes before the changes.
     fn decode_head(from: &mut Source) -> Result<Effects, Malformed> {
-        let (revision, clock, offset) = (Revision(from.natural()?), from.number()?, from.number()?);
-        let (write_tag, action) = (WriteTag::decode(from)?, Action::decode(from)?);
-        Ok(Effects { revision, clock, offset, write_tag, action, changes: Vec::new() })
+        let head = Effects::decode_before_action(from)?;
+        Ok(Effects { action: Action::decode(from)?, ..head })
     }
 
-    /// Whether a payload has more than `limit` changes. It copies no key or value, and reads no further than that.
+    fn decode_before_action(from: &mut Source) -> Result<Effects, Malformed> {
+        let (revision, clock, offset) = (Revision(from.natural()?), from.number()?, from.number()?);
+        let (write_tag, mut omitted) = (WriteTag::decode(from)?, Vec::new());
+        if let Some(rest) = from.0.strip_prefix(&[OMITTED]) {
+            from.0 = rest;
+            omitted = (0..from.number()?).map(|_| Omission::decode(from)).collect::<Result<_, _>>()?;
+        }
+        Ok(Effects { revision, clock, offset, write_tag, action: Action::None, changes: Vec::new(), omitted })
+    }
+
+    /// Whether a payload leaves deletions to a preface. It reads only the beginning.
+    pub fn omits_deletions(payload: &[u8]) -> bool {
+        Effects::decode_before_action(&mut Source(payload)).is_ok_and(|head| !head.omitted.is_empty())
+    }
+
+    /// Whether a payload writes out more than `limit` changes. It copies no key or value, and reads no further than that.
     pub fn has_more_changes_than(payload: &[u8], limit: usize) -> Result<bool, Malformed> {
         let from = &mut Source(payload);
         Effects::decode_head(from)?;
@@ -272,16 +369,43 @@ impl Effects {
     }
 }
 
-fn encode_change(record: &Record, last_key: &[u8], out: &mut Vec<u8>) {
-    let key = record.key();
-    let shared = key.iter().zip(last_key).take(*SHARED_KEY_BYTES.end()).take_while(|(a, b)| a == b).count();
-    if record.is_deletion() && (SHARED_KEY_BYTES.contains(&shared) || key.is_empty()) {
-        out.extend_from_slice(&SHORT_DELETION);
-        out.number(shared as u64);
-        out.bytes(&key[shared..]);
-    } else {
-        record.encode_body(out);
+impl Omission {
+    fn encode(&self, out: &mut Vec<u8>) {
+        [self.after, self.count, self.rank].into_iter().for_each(|it| out.number(it as u64));
+        self.first.encode(out);
+        out.extend_from_slice(&self.hash.to_le_bytes());
     }
+
+    fn decode(from: &mut Source) -> Result<Omission, Malformed> {
+        let (after, count, rank) = (count(from)?, count(from)?, count(from)?);
+        Ok(Omission {
+            after,
+            count,
+            rank,
+            first: Place::decode(from)?,
+            hash: u32::from_le_bytes(from.array()?),
+        })
+    }
+}
+
+impl Place {
+    pub(crate) fn plus(self, more: usize) -> Place {
+        Place { nth: self.nth + more, ..self }
+    }
+
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.number(self.part);
+        out.number(self.nth as u64);
+    }
+
+    fn decode(from: &mut Source) -> Result<Place, Malformed> {
+        Ok(Place { part: from.number()?, nth: count(from)? })
+    }
+}
+
+/// No store has 2^32 keys, so sums of these cannot overflow.
+fn count(from: &mut Source) -> Result<usize, Malformed> {
+    u32::try_from(from.number()?).map(|it| it as usize).or(Err(Malformed))
 }
 
 /// How many bytes the key shares with the last, and the rest of it. A change of any other form is left unread.
@@ -319,6 +443,10 @@ impl Action {
                 numbers(&[11, revision.0]);
                 resumed.encode(out);
             }
+            Action::Preface(list) => {
+                numbers(&[12]);
+                out.bytes(list);
+            }
             Action::LogRecord(record) => {
                 numbers(&[6]);
                 out.bytes(record);
@@ -347,6 +475,7 @@ impl Action {
             9 => Action::Auth(auth::Change::decode(from)?),
             10 => Action::GapAfter(Revision(from.natural()?)),
             11 => Action::Resumed(Revision(from.natural()?), Resumed::decode(from)?),
+            12 => Action::Preface(Bytes::copy_from_slice(from.bytes()?)),
             7 => Action::Era(from.number()?.try_into().map_err(|_| Malformed)?),
             _ => return Err(Malformed),
         })
@@ -354,6 +483,10 @@ impl Action {
 }
 
 impl PrevVersion {
+    pub(crate) fn place(&self) -> Option<Place> {
+        if let PrevVersion::InPreface(place) = self { Some(*place) } else { None }
+    }
+
     fn encode(&self, out: &mut Vec<u8>) {
         match self {
             PrevVersion::None => out.number(0),
@@ -366,6 +499,10 @@ impl PrevVersion {
                 record.encode(out);
             }
             PrevVersion::Forgotten => out.number(3),
+            PrevVersion::InPreface(place) => {
+                out.number(5);
+                place.encode(out);
+            }
         }
     }
 
@@ -375,6 +512,7 @@ impl PrevVersion {
             #[cfg(feature = "next-version")]
             4 => from.number().map(drop),
             2 => Record::skip(from),
+            5 => Place::decode(from).map(drop),
             _ => Ok(()),
         }
     }
@@ -385,6 +523,7 @@ impl PrevVersion {
             1 => PrevVersion::At(from.number()?),
             2 => PrevVersion::Inline(Record::decode(from)?),
             3 => PrevVersion::Forgotten,
+            5 => PrevVersion::InPreface(Place::decode(from)?),
             _ => return Err(Malformed),
         })
     }

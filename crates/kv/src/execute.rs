@@ -88,6 +88,11 @@ impl Store {
         Some(Response { revision: self.revision, outcome: Outcome::Renewed { ttl_seconds } })
     }
 
+    /// The same for many leases at once, which is several times as quick.
+    pub fn renew_all_without_entries(&mut self, began: impl ExactSizeIterator<Item = (LeaseId, Duration)>) {
+        self.leases.renew_fresh(began.map(|(lease, at)| (lease, at.as_millis() as u64)));
+    }
+
     /// Whether the next change of leader will restart the countdown of this lease, with at least this margin.
     pub fn election_restarts(&self, lease: LeaseId, margin: Margin) -> bool {
         self.leases.get(lease).is_some_and(|found| found.fresh >= Some(margin))
@@ -152,7 +157,7 @@ impl Store {
         }
     }
 
-    fn note(&mut self, action: Action, context: ExecContext) -> Effects {
+    pub(crate) fn note(&mut self, action: Action, context: ExecContext) -> Effects {
         let mut execution = Execution::new(self, context);
         execution.effects.action = action;
         execution.finish()
@@ -207,6 +212,7 @@ impl<'a> Execution<'a> {
             write_tag: WriteTag::None,
             action: Action::None,
             changes: Vec::new(),
+            omitted: Vec::new(),
         };
         Execution { store, effects, replaced: Replaced::default() }
     }

@@ -5,7 +5,7 @@
 //! while the cluster has a working leader.
 
 use crate::api::{LeaseId, Margin};
-use crate::tree::{Item, Tree};
+use crate::tree::{Builder, Item, Run, Tree};
 use std::sync::Arc;
 
 /// etcd's limits.
@@ -17,6 +17,8 @@ pub(crate) const MAX_LEASES: usize = 1_000_000;
 /// The end of a lease cannot be refused, so these keep it within what a client may delete at once.
 pub(crate) const MAX_KEYS_PER_LEASE: usize = 2_000_000;
 pub(crate) const MAX_KEY_BYTES_PER_LEASE: usize = 128 << 20;
+/// To move one deadline in their order takes about as long as to sort this many afresh.
+const SORTED_PER_MOVE: usize = 16;
 
 #[derive(Clone)]
 pub(crate) struct Lease {
@@ -34,6 +36,11 @@ impl Lease {
     /// A lease without keys.
     pub fn new(id: LeaseId, ttl_seconds: i64, deadline: u64, fresh: Option<Margin>) -> Lease {
         Lease { id, ttl_seconds, deadline, fresh, keys: Tree::default(), key_bytes: 0 }
+    }
+
+    /// It takes back nothing that an earlier margin gave.
+    fn restart(&mut self, margin: Margin, clock: u64) {
+        self.deadline = self.deadline.max(deadline(clock, self.ttl_seconds) + u64::from(margin.0));
     }
 
     pub fn has_room_for(&self, key: &[u8]) -> bool {
@@ -74,32 +81,62 @@ impl Leases {
     }
 
     pub fn renew(&mut self, id: LeaseId, margin: Margin, clock: u64) {
-        if let Some(lease) = self.restart(id, margin, clock) {
-            let was_fresh = lease.fresh.is_some();
+        let mut was_fresh = true;
+        self.amend(1, [(id, ())].into_iter(), |lease, ()| {
+            lease.restart(margin, clock);
+            was_fresh = lease.fresh.is_some();
             lease.fresh = lease.fresh.max(Some(margin));
-            if !was_fresh {
-                self.fresh.insert(id);
-            }
+        });
+        if !was_fresh {
+            self.fresh.insert(id);
         }
+    }
+
+    /// Renews those that are fresh, each from its own reading of the clock.
+    pub fn renew_fresh(&mut self, renewals: impl ExactSizeIterator<Item = (LeaseId, u64)>) {
+        self.amend(renewals.len(), renewals, |lease, clock| {
+            if lease.fresh.is_some() {
+                lease.restart(Margin::NONE, clock);
+            }
+        });
     }
 
     /// A lease's holder may need a while to find the new leader, so its countdown restarts, as in etcd. Unlike
     /// in etcd that happens only once for each renewal, or a string of elections would keep a dead holder's
     /// lease alive.
     pub fn change_leader(&mut self, clock: u64) {
-        for &id in std::mem::take(&mut self.fresh).iter() {
-            let margin = self.by_id.get_mut(&id).and_then(|lease| lease.fresh.take());
-            self.restart(id, margin.expect("only fresh leases are listed"), clock);
-        }
+        let fresh = std::mem::take(&mut self.fresh);
+        self.amend(fresh.len(), fresh.iter().map(|&id| (id, ())), |lease, ()| {
+            let margin = lease.fresh.take().expect("only fresh leases are listed");
+            lease.restart(margin, clock);
+        });
     }
 
-    /// It takes back nothing that an earlier margin gave.
-    fn restart(&mut self, id: LeaseId, margin: Margin, clock: u64) -> Option<&mut Lease> {
-        let lease = self.by_id.get_mut(&id)?;
-        self.by_deadline.remove(&(lease.deadline, id));
-        lease.deadline = lease.deadline.max(deadline(clock, lease.ttl_seconds) + u64::from(margin.0));
-        self.by_deadline.insert((lease.deadline, id));
-        Some(lease)
+    /// Lets `change` move the deadlines of a `count` of leases.
+    fn amend<T>(
+        &mut self,
+        count: usize,
+        leases: impl Iterator<Item = (LeaseId, T)>,
+        mut change: impl FnMut(&mut Lease, T),
+    ) {
+        let sorts_afresh = count > 1 + self.by_id.len() / SORTED_PER_MOVE;
+        for (id, detail) in leases {
+            let Some(lease) = self.by_id.get_mut(&id) else { continue };
+            let before = lease.deadline;
+            change(lease, detail);
+            if !sorts_afresh {
+                self.by_deadline.remove(&(before, id));
+                self.by_deadline.insert((lease.deadline, id));
+            }
+        }
+        if sorts_afresh {
+            let mut deadlines = Vec::from_iter(self.by_id.iter().map(|lease| (lease.deadline, lease.id)));
+            deadlines.sort_unstable();
+            let (mut run, mut tree) = (Run::default(), Builder::default());
+            let pushed = deadlines.into_iter().try_for_each(|item| run.push(item));
+            pushed.and_then(|()| tree.append(run)).expect("they are sorted, and no id comes twice");
+            self.by_deadline = tree.finish();
+        }
     }
 
     pub fn revoke(&mut self, id: LeaseId) {
@@ -202,5 +239,24 @@ fn h2601_just_the_fresh_leases_are_listed() {
         }
         let fresh = leases.by_id.iter().filter(|lease| lease.fresh.is_some()).map(|lease| &lease.id);
         assert!(fresh.eq(leases.fresh.iter()));
+    }
+}
+
+/// H3060.
+#[test]
+fn h3060_few_deadlines_are_moved_and_many_are_sorted_afresh_with_the_same_result() {
+    let mut rng = fastrand::Rng::with_seed(1);
+    for renewed in [0, 5, 60, 70, 1000] {
+        let mut leases = Leases::default();
+        (1..=1000)
+            .for_each(|id| leases.insert(Lease::new(LeaseId(id), rng.i64(2..9), rng.u64(..9000), None)));
+        (1..=renewed).for_each(|id| leases.renew(LeaseId(id), Margin(rng.u32(..99)), 1000));
+        let mut expected = Vec::from_iter(leases.by_id.iter().map(|lease| {
+            let restarted = lease.fresh.map(|margin| deadline(3000, lease.ttl_seconds) + u64::from(margin.0));
+            (lease.deadline.max(restarted.unwrap_or(0)), lease.id)
+        }));
+        expected.sort_unstable();
+        leases.change_leader(3000);
+        assert!(leases.deadlines().eq(expected));
     }
 }

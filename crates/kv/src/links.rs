@@ -45,7 +45,7 @@ impl Links {
                 let link = match prev {
                     PrevVersion::At(offset) => Some(Link { offset: *offset, copied: Link::NO_COPY }),
                     PrevVersion::Inline(old) => Some(Link { offset: old.offset(), copied: old.revision() }),
-                    PrevVersion::None | PrevVersion::Forgotten => None,
+                    PrevVersion::None | PrevVersion::Forgotten | PrevVersion::InPreface(_) => None,
                 };
                 Some((name(stretch.start, record.key(), effects.offset)?, link))
             }));

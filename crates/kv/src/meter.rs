@@ -27,7 +27,7 @@ pub struct Cost {
     pub changes: usize,
     /// Values that `ignore_value` copies from the store into the log entry.
     pub copied_bytes: usize,
-    /// The deleted keys, each of which the log entry names.
+    /// The deleted keys, each of which the log names.
     pub deleted_key_bytes: usize,
 }
 

@@ -145,7 +145,7 @@ impl Search {
                     self.settle(record.key(), None);
                     self.locate(record.key().into(), *offset);
                 }
-                PrevVersion::Forgotten => return Err(Malformed),
+                PrevVersion::Forgotten | PrevVersion::InPreface(_) => return Err(Malformed),
             }
         }
         Ok(())
@@ -181,7 +181,9 @@ impl Search {
                 }
                 PrevVersion::Inline(old) => self.follow(record.key().into(), old.offset()),
                 PrevVersion::At(offset) => self.follow(record.key().into(), *offset),
-                PrevVersion::None | PrevVersion::Forgotten => return Err(Malformed),
+                PrevVersion::None | PrevVersion::Forgotten | PrevVersion::InPreface(_) => {
+                    return Err(Malformed);
+                }
             }
         }
         if self.next_backwards() < Some(effects.offset) { Ok(()) } else { Err(Malformed) }

@@ -328,6 +328,9 @@ impl Store {
         if !follows {
             return Err(Malformed);
         }
+        if !effects.omitted.is_empty() {
+            return self.apply(&self.spell_out(effects)?, observe);
+        }
         // As in executing it, this spares taking each key off the lease.
         if let Action::Revoke(lease) = effects.action {
             self.leases.revoke(lease);
@@ -419,7 +422,7 @@ impl Store {
         }
         match &effects.action {
             Action::Auth(change) => Arc::make_mut(&mut self.auth).apply(change),
-            Action::None | Action::LogRecord(_) => {}
+            Action::None | Action::LogRecord(_) | Action::Preface(_) => {}
             Action::Grant { lease, ttl_seconds } => self.leases.grant(*lease, *ttl_seconds, self.clock),
             Action::Renew(lease, margin) => self.leases.renew(*lease, *margin, self.clock),
             Action::Revoke(lease) => self.leases.revoke(*lease),

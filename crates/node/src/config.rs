@@ -53,6 +53,8 @@ pub struct Config {
     pub batch_interval: Duration,
     /// A batch of this many commands is made by a job.
     pub background_batch_commands: usize,
+    /// An entry whose deletions and copies of old versions would take more gets [a preface](caulk_kv::Preface).
+    pub huge_entry_bytes: u64,
     /// Rounded up to whole blocks.
     pub segment_bytes: u64,
     /// The most segments that a busy log has ready, beyond the one that it needs next. Of those that are cheap to recycle,
@@ -212,6 +214,7 @@ impl Config {
             request_timeout: Duration::from_secs(7),
             batch_interval: Duration::from_millis(1),
             background_batch_commands: 128,
+            huge_entry_bytes: 4 << 20,
             segment_bytes: 16 << 20,
             segments_in_stock: 2,
             retain_bytes: 2_000_000_000,

@@ -103,6 +103,13 @@ impl Reader {
         entries(&self.span(offset..offset + 1)?).next().ok_or(ReadError::Absent)
     }
 
+    /// An entry that did not fit into its segment begins the next one, and a seal lies at the offset that it
+    /// names.
+    pub fn entry_written_at(&self, offset: Offset) -> Result<Entry, ReadError> {
+        let entry = self.entry_at(offset)?;
+        if matches!(entry.content, crate::Content::Seal) { self.entry_at(entry.id.end) } else { Ok(entry) }
+    }
+
     /// The intact entries of `range` that begin in `span`, whether or not the node holds them. Damage is passed over.
     pub fn intact_in(&self, range: &EntryRange, mut span: Range<Offset>) -> Vec<Batch> {
         let mut cursor = Cursor::towards(&self.segments, span.end);

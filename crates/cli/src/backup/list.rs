@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use caulk_node::Redo;
-use caulk_node::kv::Effects;
+use caulk_node::kv::PartsSeen;
 use caulk_server::archive::{ChangesFile, Inventory, Place, Run, Span};
 use humantime::format_rfc3339_millis;
 use std::io::{BufWriter, Write, stdout};
@@ -29,8 +29,9 @@ impl List {
             let mut deletions = 0;
             for run in &archive.runs {
                 describe_gap(run, out)?;
+                let mut parts = PartsSeen::default();
                 for file in &run.files {
-                    deletions += list_deletions(file, prefix.as_encoded_bytes(), out)?;
+                    deletions += list_deletions(file, prefix.as_encoded_bytes(), &mut parts, out)?;
                 }
             }
             if deletions == 0 {
@@ -101,18 +102,26 @@ fn describe_span(cluster: u64, span: &Span, out: &mut impl Write) -> std::io::Re
 }
 
 /// Of the pages that can be read. Returns how many revisions it has listed.
-fn list_deletions(file: &ChangesFile, prefix: &[u8], out: &mut impl Write) -> Result<usize> {
+fn list_deletions(
+    file: &ChangesFile,
+    prefix: &[u8],
+    parts: &mut PartsSeen,
+    out: &mut impl Write,
+) -> Result<usize> {
     let mut listed = 0;
     for page in file.pages()?.flatten() {
         for (_, redo) in page.entries {
             let Redo::Effects(payload) = redo else { continue };
-            let effects = Effects::decode(&payload)?;
+            let effects = parts.decode(&payload)?;
             let records = effects.changes().iter().map(|(record, _)| record);
             let mut gone = records.filter(|record| record.is_deletion() && record.key().starts_with(prefix));
-            let Some(first) = gone.next() else { continue };
+            let keys = match (gone.next(), gone.count(), effects.omitted_deletions()) {
+                (None, _, 0) => continue,
+                (Some(first), 0, 0) => first.key().escape_ascii().to_string(),
+                (Some(first), more, 0) => format!("{} and {more} more", first.key().escape_ascii()),
+                (.., unnamed) => format!("over {unnamed} keys, whose names these changes lack"),
+            };
             let (revision, by) = (effects.revision().0, format_rfc3339_millis(page.end.read_at));
-            let more = Some(gone.count()).filter(|&more| more > 0).map(|more| format!(" and {more} more"));
-            let keys = format!("{}{}", first.key().escape_ascii(), more.unwrap_or_default());
             writeln!(
                 out,
                 "Revision {revision}, by {by}, deleted {keys}. Before it is --at {}",

@@ -16,6 +16,8 @@ pub struct Cluster {
     pub end: LogOffset,
     pub lease_clock: Duration,
     pub files: Files,
+    /// Every entry is abridged as far as this allows, whichever command it was written for.
+    pub preface: Preface,
 }
 
 pub fn load(chunks: impl IntoIterator<Item = Vec<u8>>) -> Result<Store, Malformed> {
@@ -36,6 +38,7 @@ impl Cluster {
             deletions,
             log: BTreeMap::new(),
             end: 0,
+            preface: Preface::default(),
             lease_clock: Duration::ZERO,
         }
     }
@@ -53,6 +56,7 @@ impl Cluster {
         command.validate(128)?;
         let mut views = Vec::new();
         loop {
+            let before = (self.preface.rounds() > 0).then(|| self.leader.clone());
             let result = match command.is_read() {
                 true => self.follower.read(command, &views).map(|response| (response, None)),
                 false => self.leader.execute(command, &views, self.exec_context()),
@@ -60,7 +64,10 @@ impl Cluster {
             match result {
                 Ok((response, effects)) => {
                     if let Some(effects) = effects {
-                        self.commit(effects.clone());
+                        let entry = before.map(|before| self.preface.abridge(&effects, &before));
+                        let offset = self.end;
+                        self.commit(entry.unwrap_or(effects.clone()));
+                        assert!(self.read(&self.log[&offset]) == effects);
                         // A renewal is simply sent again.
                         if !matches!(command, Command::Renew(..)) {
                             self.check_rebuild(command, &effects, &response);
@@ -93,7 +100,26 @@ impl Cluster {
         self.commit(effects);
     }
 
+    /// Lists what `command` would replace now.
+    pub fn extend_preface(&mut self, command: &Command) {
+        if let Ok((_, Some(effects))) = self.leader.clone().execute(command, &[], self.exec_context()) {
+            self.preface.extend(&self.preface.abridge(&effects, &self.leader), &self.leader);
+        }
+    }
+
+    /// Returns false if none was left to write.
+    pub fn write_part(&mut self, bytes: usize) -> bool {
+        let context = self.exec_context();
+        self.preface.next_part(&mut self.leader, bytes, context).map(|part| self.commit(part)).is_some()
+    }
+
+    /// An entry, with all that its preface has.
+    pub fn read(&self, payload: &[u8]) -> Effects {
+        Effects::decode(payload).unwrap().complete(|offset| Effects::decode(&self.log[&offset]).ok()).unwrap()
+    }
+
     pub fn begin_trim_unit(&mut self) {
+        self.preface = Preface::default();
         let effects = self.leader.begin_trim_unit(
             Bytes::from_static(b"anchor"),
             Default::default(),
@@ -134,7 +160,7 @@ impl Cluster {
             self.recent.push(change);
         };
         self.follower.apply(&decoded, observe).unwrap();
-        self.files.note(&decoded, &payload);
+        self.files.note(&self.read(&payload), &payload);
         let offset = self.end;
         self.end += payload.len() as u64;
         self.log.insert(offset, payload);
@@ -142,11 +168,12 @@ impl Cluster {
 
     /// From the log alone.
     pub fn changes_from(&self, first: Revision) -> Vec<Change> {
-        let read = |payload: &Vec<u8>| Effects::decode(payload).unwrap();
+        let read = |payload: &Vec<u8>| self.read(payload);
         let entries = self.log.values().filter(|payload| Effects::revision_of(payload).unwrap() >= first);
         let changes = entries.flat_map(|payload| read(payload).changes().to_vec()).map(|(record, prev)| {
             let previous = match prev {
                 PrevVersion::None | PrevVersion::Forgotten => None,
+                PrevVersion::InPreface(_) => panic!("it has been completed"),
                 PrevVersion::Inline(previous) => Some(previous),
                 PrevVersion::At(offset) => {
                     let older = read(&self.log[&offset]).changes().to_vec().into_iter().map(|(put, _)| put);
@@ -189,7 +216,7 @@ impl Cluster {
         mut is_known: impl FnMut() -> bool,
     ) -> (HistoricalView, usize) {
         const STRETCH_BYTES: u64 = 200;
-        let read = |(_, payload): (_, &Vec<u8>)| Effects::decode(payload).unwrap();
+        let read = |(_, payload): (_, &Vec<u8>)| self.read(payload);
         let first_change =
             self.log.iter().find(|(_, payload)| Effects::revision_of(payload).unwrap() > revision);
         let mut link_of = |key: &[u8], at: u64| {
@@ -199,7 +226,7 @@ impl Cluster {
         let (mut search, mut reads) = (Search::for_page(listing, keys, u64::MAX), 0);
         while let Some(offset) = search.next_backwards() {
             if !search.skip_backwards(*first_change.unwrap().0, &mut link_of) {
-                search.step_backwards(&Effects::decode(&self.log[&offset]).unwrap()).unwrap();
+                search.step_backwards(&self.read(&self.log[&offset])).unwrap();
                 reads += 1;
             }
         }
@@ -222,7 +249,7 @@ impl Cluster {
         revision: Revision,
         mut goes_backwards: impl FnMut() -> bool,
     ) -> (HistoricalView, usize) {
-        let read = |payload: &Vec<u8>| Effects::decode(payload).unwrap();
+        let read = |payload: &Vec<u8>| self.read(payload);
         let later = self.log.values().filter(|payload| Effects::revision_of(payload).unwrap() > revision);
         let mut forwards = later.map(read).filter(|effects| effects.revision_before().is_some());
         let mut reads = 0;

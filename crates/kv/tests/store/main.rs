@@ -8,6 +8,7 @@ mod limits;
 mod model;
 mod old_revisions;
 mod permissions;
+mod prefaces;
 mod random;
 mod resuming;
 mod stories;

@@ -139,6 +139,27 @@ fn a_hundred_revisions_from_amid_faults_are_restored_as_clients_saw_them() -> Re
     story.finish()
 }
 
+/// The names have 7 MB, so only its preface has them.
+#[test]
+fn a_huge_deletion_is_found_by_any_of_its_keys_and_both_sides_of_it_are_restored() -> Result<()> {
+    let source = Cluster::found(&Options { nodes: 1, ..Options::default() })?;
+    let follower = Follower::start(&source, "")?;
+    follower.catch_up(&source)?;
+    let names = (0..12).map(|number| format!("k{number:02}").repeat(200_000)).chain(["kz".into()]);
+    for name in names {
+        source[0].call(&pb::PutRequest { key: name.into(), ..Default::default() })??;
+    }
+    source[0].call(&pb::DeleteRangeRequest { key: "k".into(), range_end: "l".into(), prev_kv: false })??;
+    let revision = follower.catch_up(&source)?;
+    let listed = follower.caulk("backup list --dir DIR --deleted kz")?;
+    ensure!(listed.contains(&format!("deleted kz. Before it is --at {}", revision - 1)), "{listed}");
+    for (revision, keys) in [(revision - 1, 13), (revision, 0)] {
+        let (store, ..) = Archive::open(&follower.dir)?.state_at(Moment::Revision(Revision(revision)))?;
+        assert_eq!(store.key_count(), keys);
+    }
+    Ok(())
+}
+
 #[test]
 fn a_deleted_prefix_is_found_and_the_moment_before_it_is_restored_with_its_leases_and_users() -> Result<()> {
     let one = Options { nodes: 1, ..Options::default() };

@@ -3,6 +3,7 @@
 
 mod entries;
 mod keepsakes;
+mod prefaces;
 mod rolling;
 mod step;
 mod stories;
@@ -43,6 +44,11 @@ macro_rules! stories {
 stories!(from_release_0_3, Step::FROM_0_3);
 stories!(from_release_0_4, Step::FROM_0_4);
 stories!(to_the_next_release, Step::TO_NEXT_RELEASE);
+
+#[test]
+fn a_huge_deletion_has_a_preface_only_after_the_upgrade_from_release_0_4() -> anyhow::Result<()> {
+    prefaces::delete_much_before_and_after(step::Step::FROM_0_4)
+}
 
 #[test]
 fn keepers_are_added_half_way_through_the_upgrade_from_release_0_3() -> anyhow::Result<()> {

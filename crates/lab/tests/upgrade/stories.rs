@@ -99,7 +99,7 @@ pub fn add_keepers_half_way(step: Step) -> Result<()> {
     Ok(())
 }
 
-fn finalize(step: Step, cluster: &Cluster) -> Result<()> {
+pub fn finalize(step: Step, cluster: &Cluster) -> Result<()> {
     let line = format!("finalize --endpoints {}", cluster.endpoints().join(","));
     run(step.new, &line, true, &format!("version {}", step.to))?;
     expect_version(cluster, step.to)

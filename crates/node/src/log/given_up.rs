@@ -103,6 +103,11 @@ impl Open {
             if let Content::Data(payload) = &entry.content
                 && let Ok(effects) = Effects::decode(payload)
             {
+                let read_part = |offset| match reader.entry_written_at(offset).ok()?.content {
+                    Content::Data(payload) => Effects::decode(&payload).ok(),
+                    _ => None,
+                };
+                let effects = effects.clone().complete(read_part).unwrap_or(effects);
                 shows_authentication |= effects.shows_authentication();
                 access.extend(effects.changed_access());
                 keys.extend(effects.changes().iter().map(|(record, _)| Bytes::copy_from_slice(record.key())));

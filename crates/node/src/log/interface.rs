@@ -253,6 +253,11 @@ impl Replica {
         self.consensus().map_or(0, Consensus::batch_room).try_into().unwrap_or(usize::MAX)
     }
 
+    /// Entries that can wait should, or the node may have to stop and make a segment itself.
+    pub fn is_short_of_segments(&self) -> bool {
+        self.opened().is_some_and(|open| open.is_short_of_segments(&self.context))
+    }
+
     /// Whether a draft that was begun `after` that entry may still be proposed.
     pub fn may_finish_draft(&self, after: EntryId) -> bool {
         self.end() == after && self.consensus().is_some_and(|it| it.may_finish_batch(after.leader_id))

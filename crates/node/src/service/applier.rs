@@ -647,6 +647,7 @@ fn is_bulk(entry: &Entry, leases: u64, config: &Config) -> bool {
         Content::Data(payload) if payload.len() as u64 > IO_UNITS_OF_A_BULK_ENTRY * config.io_unit_bytes => {
             true
         }
+        Content::Data(payload) if Effects::omits_deletions(payload) => true,
         // A change takes at least four bytes, so most entries need no look.
         Content::Data(payload) if payload.len() > 4 * CHANGES_OF_A_BULK_ENTRY => {
             Effects::has_more_changes_than(payload, CHANGES_OF_A_BULK_ENTRY) == Ok(true)

@@ -25,7 +25,7 @@ const REMEMBER_SENDER: Duration = Duration::from_secs(24 * 3600);
 pub(super) const MAX_ANSWER_BYTES: usize = kv::Cost::WRITE_LIMIT.answer_bytes;
 
 /// Names one attempt at one call: the member and process that took the call, and its number there.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct CallId {
     pub member: Member,
     process: u64,

@@ -11,18 +11,17 @@
 use crate::config::Config;
 use caulk_consensus::Time;
 use caulk_kv::{LeaseId, Store};
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 const LONGEST_TICK: Duration = Duration::from_secs(30);
 /// A leader that ends leases later than this is too slow for them, and may make way like any other.
 const LONGEST_BACKLOG: Duration = Duration::from_secs(60);
-/// Leases are ended at most this much later because renewals wait, or a flood of them could keep a dead holder's lock for ever.
-const LONGEST_WAIT_OF_RENEWALS: Duration = Duration::from_secs(30);
-/// For so many slacks a member's word of that holds. It repeats it several times in each.
+/// For so many slacks a member's word of how long holders wait there holds. It repeats it several times in each.
 const WAIT_HOLDS_FOR: u32 = 4;
 /// And for this part of the wait besides, since a member that is far behind may be slow to repeat it.
 const WAIT_HOLDS_DIVISOR: u32 = 4;
+const LONGEST_HOLD: Duration = Duration::from_secs(8);
 /// So many syncs may pass until a tick is committed: it waits behind other batches, on the leader's disk and on a follower's.
 const SYNCS_PER_ROUND: u32 = 8;
 /// An outage may take that time from a lease. So it is at most this part of what any lease can spare.
@@ -54,9 +53,11 @@ pub(super) struct LeaseClock {
     asked: Option<(u64, Duration)>,
     /// A lease whose countdown began at this reading or later does not end, since it may have to begin again.
     pub spares_from: Option<Duration>,
+    /// The leases whose ends wait for a preface. Others do not wait behind them.
+    pub passes_over: BTreeSet<LeaseId>,
     /// No lease ends before this, whatever the log says, since some have been renewed without an entry.
     pub renewed_until: Option<Duration>,
-    /// How long renewals wait before a member gets to them, and until which reading each such word holds. The longest is first, and
+    /// How long renewals and sign-ins wait before a member gets to them, and until which reading each such word holds. The longest is first, and
     /// leases end that much later. A shorter one never takes its place, since it may be of another member or stream.
     renewals_waits: VecDeque<(Duration, Duration)>,
     /// The reading when a member was last missed. Before this leadership, any may have been.
@@ -82,6 +83,7 @@ impl LeaseClock {
             confirmed_tick: Duration::ZERO,
             asked: None,
             spares_from: None,
+            passes_over: BTreeSet::new(),
             renewed_until: None,
             missed_at: reading,
             renewals_waits: VecDeque::new(),
@@ -98,9 +100,10 @@ impl LeaseClock {
         self.owed += gain - std::mem::replace(&mut self.gain, gain);
     }
 
+    /// There is no limit to `wait`, since any would end a lease whose renewal has been sent. A member's lines are bounded, and
+    /// it speaks only while they move.
     pub fn handle_renewals_wait(&mut self, wait: Duration) {
-        let wait = wait.min(LONGEST_WAIT_OF_RENEWALS);
-        let until = self.reading + WAIT_HOLDS_FOR * self.slack + wait / WAIT_HOLDS_DIVISOR;
+        let until = self.reading + WAIT_HOLDS_FOR * self.slack + LONGEST_HOLD.min(wait / WAIT_HOLDS_DIVISOR);
         while self.renewals_waits.pop_back_if(|(earlier, _)| *earlier <= wait).is_some() {}
         if self.renewals_waits.back().is_none_or(|&(_, longer_until)| longer_until < until) {
             self.renewals_waits.push_back((wait, until));
@@ -187,7 +190,8 @@ impl LeaseClock {
 
     fn next_expiry(&self, store: &Store) -> Option<(Duration, LeaseId)> {
         let is_spared = |lease| self.spares_from.is_some_and(|from| store.lease_began(lease) >= Some(from));
-        let (deadline, lease) = store.next_expiry().filter(|&(_, lease)| !is_spared(lease))?;
+        let first = store.expiries().find(|(_, lease)| !self.passes_over.contains(lease));
+        let (deadline, lease) = first.filter(|&(_, lease)| !is_spared(lease))?;
         let (wait, until) = self.renewals_waits.front().copied().unwrap_or_default();
         Some(((deadline + wait).min(until).max(deadline), lease))
     }

@@ -149,7 +149,8 @@ impl State {
                     changed.trail.note(&change.record);
                     observe(change);
                 })?;
-                if effects.changes().len() > BULKY_CHANGES || entry.id.end - entry.parent.end > BULKY_BYTES {
+                let bytes = effects.bulk_bytes().max(entry.id.end - entry.parent.end);
+                if effects.changes().len() > BULKY_CHANGES || bytes > BULKY_BYTES || effects.is_abridged() {
                     self.bulky_entry_end = entry.id.end;
                 }
                 if effects.calls_for_checkpoint() {

@@ -2,11 +2,11 @@
 
 use super::Settings;
 use super::tests::{framed, grpc, port};
-use crate::admission::Resource;
+use crate::admission::{HASHING_THREADS, Resource};
 use crate::handle::Input;
 use crate::host::Monotonic;
-use crate::proto::etcdserverpb::LeaseKeepAliveRequest;
-use caulk_node::kv::{AuthError, Margin, Outcome, Response};
+use crate::proto::etcdserverpb::{AuthenticateRequest, LeaseKeepAliveRequest};
+use caulk_node::kv::{AuthError, AuthOutcome, Margin, Outcome, Response};
 use caulk_node::{Clock, Error, Freshness, Reply, Request};
 use futures_util::{StreamExt, stream};
 use http_body_util::BodyExt;
@@ -151,4 +151,44 @@ async fn the_leader_is_not_told_of_a_wait_for_a_client_that_reads_late() {
     }
     let paused = client.await.unwrap();
     assert!(told.iter().all(|&(wait, lasted)| lasted < paused || wait + paused / 2 < lasted), "{told:?}");
+}
+
+/// H1146.
+#[tokio::test]
+async fn the_leader_is_told_how_long_a_right_password_has_waited_but_not_a_guess() {
+    const WAIT: Duration = Duration::from_millis(600);
+    for (password, is_told) in [("secret", true), ("guess", false)] {
+        let backend = port(Settings::default()).0.backend;
+        backend.handle.publish_step(Default::default(), Instant::now() + Duration::from_secs(3600));
+        let mut busy = backend.account.hashing_turns.acquire_many(HASHING_THREADS as u32).await.ok();
+        let mut places = Vec::from_iter(std::iter::from_fn(|| backend.account.claim(Resource::Passwords, 1)));
+        places.pop();
+        let request = AuthenticateRequest { name: "app".into(), password: password.into() };
+        let client = tokio::spawn(super::services::auth::authenticate(backend.clone(), request));
+        let (mut told, mut has_hash) = (None, false);
+        while !client.is_finished() {
+            let mut inputs = Vec::new();
+            tokio::task::yield_now().await;
+            backend.handle.0.inbox.collect(&mut inputs);
+            for input in inputs {
+                let Input::Request(.., Request::Kv { command, .. }, reply_to, _) = input else { panic!() };
+                told = told.or(command.wait_of_renewals());
+                let outcome = match std::mem::replace(&mut has_hash, true) {
+                    false => AuthOutcome::PasswordHash(crate::password::hash_password("secret", 4)),
+                    true => AuthOutcome::Done,
+                };
+                let outcome = Outcome::Auth(outcome);
+                _ = reply_to.send(Ok(Reply::Kv(Response { revision: Default::default(), outcome })));
+            }
+            if has_hash && busy.is_some() {
+                // It has joined the line once its place is taken.
+                while backend.account.has_room(Resource::Passwords, 0) {
+                    tokio::task::yield_now().await;
+                }
+                tokio::time::sleep(WAIT).await;
+                busy = None;
+            }
+        }
+        assert_eq!(told.map(|wait| wait >= WAIT), is_told.then_some(true));
+    }
 }

@@ -20,7 +20,7 @@ use crate::disk::Rng;
 use crate::nodes::{NodeId, NodeSet, PerNode};
 use bytes::Bytes;
 use caulk_consensus::Offset;
-use caulk_node::kv::{Action, Command, Effects, LeaseId, Op, PrevVersion, Put, Range, Response, Revision};
+use caulk_node::kv::{Action, Command, LeaseId, Op, PartsSeen, PrevVersion, Put, Range, Response, Revision};
 use caulk_node::{Error, Index, Receipt, Reply, Request, RequestId};
 use caulk_storage::Content;
 use leases::Leases;
@@ -69,6 +69,7 @@ pub struct Clients {
     compacted: Revision,
     /// A forced recovery has kept the history, and used indexes again.
     has_resumed: bool,
+    parts: PartsSeen,
     /// The revisions that the log has put in doubt, and the next, from which a watch would resume.
     in_doubt: Vec<std::ops::RangeInclusive<Revision>>,
     pub trimmed: Index,
@@ -131,6 +132,7 @@ impl Clients {
             trim_units: Vec::new(),
             compacted: Revision(0),
             has_resumed: false,
+            parts: PartsSeen::default(),
             in_doubt: Vec::new(),
             trimmed: Index(0),
             gaps: Vec::new(),
@@ -294,7 +296,8 @@ impl Clients {
     /// An entry's effects must be those that the model finds for the request behind it.
     fn handle_payload(&mut self, receipt: Receipt, payload: &[u8], now: Duration) -> Check {
         let effects =
-            Effects::decode(payload).map_err(|_| Stop::Violation(format!("{receipt:?} is malformed")))?;
+            self.parts.decode(payload).map_err(|_| Stop::Violation(format!("{receipt:?} is malformed")))?;
+        require!(!effects.is_abridged(), "{receipt:?} has no whole preface in its trim unit");
         let changes: Vec<_> = effects.changes().iter().map(|(record, _)| record.to_key_value()).collect();
         let mut next = None;
         match effects.action() {
@@ -304,6 +307,7 @@ impl Clients {
             }
             Action::Grant { lease, .. } => self.leases.handle_granted(*lease)?,
             Action::Renew(..) | Action::Auth(_) => {}
+            Action::Preface(_) => self.tally.add("parts of prefaces", 1),
             Action::Era(_) => {
                 let (first, last) = (effects.revision(), self.model.latest().revision);
                 require!(first > last, "a forced recovery begins at {first:?}, after {last:?}");

@@ -109,6 +109,19 @@ impl Story {
         Ok(format!("put {key}: {}", answer.as_ref().map_or_else(refusal, |_| "acknowledged".into())))
     }
 
+    /// `lease-many`: attaches a `count` of keys, whose names are of some `length` and begin with `held`.
+    pub fn lease_many(&mut self, args: &Args, nodes: NodeSet) -> Result<()> {
+        let (count, length) =
+            args.number("count")?.zip(args.number("length")?).ok_or("how many, and how long?")?;
+        let (member, (lease, _)) = (self.server(nodes)?, self.lease.ok_or("to which lease?")?);
+        for number in 0..count {
+            let key = format!("{:.<1$}", format!("held{number:04}"), length as usize).into();
+            let value = signed(self.world.clients.next_id(), b"");
+            self.call(member, linearizable(Op::Put(Put { key, value, lease, ..Put::default() })))?;
+        }
+        Ok(())
+    }
+
     /// Waits for the end of the lease, which must come `after` so long from the last reply, and `within` so long.
     pub fn expiry(&mut self, args: &Args) -> Result {
         let (lease, answered) = self.lease.ok_or("there is no lease")?;

@@ -78,6 +78,7 @@ impl Story {
             "put-together" => self.put_together(args, nodes)?,
             "put-burst" => return self.put_burst(args, nodes),
             "put-leased" => return self.put_leased(args, nodes),
+            "lease-many" => self.lease_many(args, nodes)?,
             "get" => return self.get(args, nodes),
             "hash" => return self.hash(nodes),
             "read-in-a-write" => return self.read_in_a_write(args, nodes),

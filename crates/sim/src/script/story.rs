@@ -71,6 +71,7 @@ impl Story {
         config.background_batch_commands =
             args.number("aside")?.map_or(config.background_batch_commands, |count: u64| count as usize);
         config.io_unit_bytes = args.number("io-unit")?.unwrap_or(config.io_unit_bytes);
+        config.huge_entry_bytes = args.number("huge")?.unwrap_or(config.huge_entry_bytes);
         config.segment_bytes = args.number("segment")?.unwrap_or(config.segment_bytes);
         config.segments_in_stock = args.number("stock")?.unwrap_or(config.segments_in_stock);
         config.index_bytes = args.number("index")?.or(config.index_bytes);

@@ -312,6 +312,12 @@ impl Open {
         self.room.late_spare.review(is_needed, is_leader, context.now(), context.config.election_timeout);
     }
 
+    /// Whether the log would soon outrun the segment that is being prepared.
+    pub(in crate::log) fn is_short_of_segments(&self, context: &Context) -> bool {
+        matches!(self.room.next, NextSegment::Preparing { .. })
+            && self.log_room() < context.config.segment_bytes / 2
+    }
+
     /// How far the log can still grow, beyond what is about to be written.
     fn log_room(&self) -> u64 {
         if self.room.awaits_spare() { 0 } else { self.storage.room() }

@@ -171,7 +171,7 @@ impl History {
         if is_whole || bytes > most_bytes { Ok(is_whole) } else { Err(ReadError::Absent) }
     }
 
-    /// Shows `visit` the entries at `offsets`, until it returns false. If they lie less than `gap` apart on average, it
+    /// Shows `visit` the puts of the entries at `offsets`, until it returns false. If they lie less than `gap` apart on average, it
     /// reads and shows all the log between them.
     pub(super) fn visit_entries(
         &self,
@@ -183,23 +183,16 @@ impl History {
         let entries: Box<dyn Iterator<Item = _>> = if last - first < gap * (offsets.len() as u64 - 1) {
             Box::new(self.entries_after(self.reader.entry_at(first)?.parent))
         } else {
-            Box::new(offsets.iter().map(|&offset| self.entry_written_at(offset)))
+            Box::new(offsets.iter().map(|&offset| self.reader.entry_written_at(offset)))
         };
         for entry in entries {
             let Entry { id, content, .. } = entry?;
-            let Some(effects) = self.effects(&content)? else { continue };
+            let Some(effects) = self.abridged_effects(&content)? else { continue };
             if !visit(&effects) || id.end > last {
                 break;
             }
         }
         Ok(())
-    }
-
-    /// An entry that did not fit into its segment begins the next one, and a seal lies at the offset that it
-    /// names.
-    pub(super) fn entry_written_at(&self, offset: LogOffset) -> Result<Entry, ReadError> {
-        let entry = self.reader.entry_at(offset)?;
-        if matches!(entry.content, Content::Seal) { self.reader.entry_at(entry.id.end) } else { Ok(entry) }
     }
 
     /// The entries of revision `first` and every later one, and where they end. It fails rather than skip one.
@@ -253,7 +246,7 @@ fn inline(prev: &PrevVersion) -> Result<Option<Record>, ReadError> {
     match prev {
         PrevVersion::None | PrevVersion::At(_) => Ok(None),
         PrevVersion::Inline(record) => Ok(Some(record.clone())),
-        PrevVersion::Forgotten => Err(ReadError::Absent),
+        PrevVersion::Forgotten | PrevVersion::InPreface(_) => Err(ReadError::Absent),
     }
 }
 

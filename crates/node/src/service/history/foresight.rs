@@ -129,7 +129,7 @@ impl History {
         for entry in entries(&batch) {
             let count = rest.partition_point(|&(offset, ..)| offset < entry.id.end);
             let here = rest.split_off(..count).unwrap_or_default();
-            let effects = if here.is_empty() { None } else { self.effects(&entry.content)? };
+            let effects = if here.is_empty() { None } else { self.abridged_effects(&entry.content)? };
             let records = effects.iter().flat_map(|effects| effects.changes()).map(|(record, _)| record);
             for record in records.filter(|record| !record.is_deletion()) {
                 let this = (record.offset(), record.key());

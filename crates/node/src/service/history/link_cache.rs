@@ -124,9 +124,12 @@ impl Shortcut {
             // Damage only leaves links out. If the search needs such an entry, it reads that, and finds out.
             let batch = log.reader.span(stretch.clone()).ok();
             read = batch.as_ref().map_or(0, |batch| batch.bytes.len() as u64);
-            let changes =
-                batch.iter().flat_map(entries).filter_map(|entry| log.effects(&entry.content).ok()?);
-            let links = Links::of(stretch, changes);
+            let changes = batch
+                .iter()
+                .flat_map(entries)
+                .filter_map(|entry| log.abridged_effects(&entry.content).ok()?);
+            // A link could be taken for that of an omitted key with the same hash.
+            let links = Links::of(stretch, changes.filter(|effects| !effects.is_abridged()));
             self.cache.charge(start, &links, most_bytes);
             links
         });

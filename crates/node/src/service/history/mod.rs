@@ -245,8 +245,28 @@ impl History {
         })
     }
 
-    /// An entry that verifies but cannot be decoded is as good as absent; the applier reports those.
+    /// All that an entry did.
     fn effects(&self, content: &Content) -> Result<Option<Effects>, ReadError> {
+        self.abridged_effects(content)?.map(|effects| self.complete(effects)).transpose()
+    }
+
+    /// Reads the entry's preface, if it has one.
+    fn complete(&self, effects: Effects) -> Result<Effects, ReadError> {
+        let mut failure = ReadError::Absent;
+        if effects.is_abridged() {
+            self.reader.take_bulk_turn();
+        }
+        let read = |offset| {
+            let part =
+                self.reader.entry_written_at(offset).and_then(|entry| self.abridged_effects(&entry.content));
+            part.map_err(|error| failure = error).ok().flatten()
+        };
+        effects.complete(read).map_err(|_| failure)
+    }
+
+    /// Enough for whoever seeks only puts. An entry that verifies but cannot be decoded is as good as absent; the applier
+    /// reports those.
+    fn abridged_effects(&self, content: &Content) -> Result<Option<Effects>, ReadError> {
         let Content::Data(payload) = content else { return Ok(None) };
         let claim = |bytes| {
             if bytes > BULKY_BYTES {

@@ -43,7 +43,7 @@ impl History {
                     credit = credit.saturating_sub(bytes_read);
                     continue;
                 }
-                let entry = self.entry_written_at(offset)?;
+                let entry = self.reader.entry_written_at(offset)?;
                 credit = credit.saturating_sub(step_bytes + entry.id.end - entry.parent.end);
                 let stepped = search.step_backwards(&self.effects(&entry.content)?.ok_or(ReadError::Absent)?);
                 account(&mut search);

@@ -31,10 +31,13 @@ impl History {
         process: u64,
         numbers: &BTreeSet<u64>,
     ) -> Result<BTreeMap<u64, Committed>, ReadError> {
-        self.find_among(self.entries_after(after), process, numbers)
+        let found = self.find_among(self.entries_after(after), process, numbers)?.into_iter();
+        found
+            .map(|(number, it)| Ok((number, Committed { effects: self.complete(it.effects)?, ..it })))
+            .collect()
     }
 
-    /// The same for `batches` that are in memory. What is found there need not be committed.
+    /// The same for `batches` that are in memory. What is found there need not be committed, and may be abridged.
     pub fn find_writes_in(
         &self,
         batches: &[Batch],
@@ -53,7 +56,7 @@ impl History {
         let (mut found, mut previous) = (BTreeMap::new(), None);
         for entry in entries {
             let entry = entry?;
-            let Some(effects) = self.effects(&entry.content)? else { continue };
+            let Some(effects) = self.abridged_effects(&entry.content)? else { continue };
             let Some(id) = effects.write_tag().resolve(previous) else { continue };
             previous = Some(id);
             if id.process == process && numbers.contains(&id.number) {

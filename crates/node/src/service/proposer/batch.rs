@@ -9,6 +9,7 @@ use super::super::lost_revisions::announce_gap;
 use super::super::pacer::log_bytes;
 use super::super::views;
 use super::super::{Context, Finished};
+use super::huge::Huge;
 use super::lanes::Kind;
 use super::{BatchBuilder, PendingReply, Proposer, QueuedWrite};
 use crate::api::Error;
@@ -27,8 +28,17 @@ impl Proposer {
             .take()
             .zip(self.clock.clone())
             .expect("a batch is due only with a tip and a clock");
+        match self.huge.begin_turn(cx.now.checked_sub(cx.config.call_timeout())) {
+            Some(Huge::Write(work)) => {
+                self.queue.bytes += work.write.weight();
+                self.queue.ready.push_front(*work);
+            }
+            Some(Huge::EndOf(_)) => self.has_costly_expiry = true,
+            None => {}
+        }
         let mut rest = self.queue.log_bytes();
-        let mut builder = BatchBuilder::new(draft, speculative, clock, take(&mut self.queue.ready), cx);
+        let (ready, huge) = (take(&mut self.queue.ready), take(&mut self.huge));
+        let mut builder = BatchBuilder::new(draft, speculative, clock, ready, huge, cx);
         builder.end_at(self.slow_start.begin_batch().min(cx.replica.batch_room()));
         builder.renew(self.promises.due());
         let is_costly = self.has_costly_expiry || builder.ready.iter().any(|work| work.kind == Kind::Costly);
@@ -92,8 +102,9 @@ impl Proposer {
     }
 
     fn propose(&mut self, mut builder: BatchBuilder, cx: &mut Context) {
-        let expired = builder.expire_leases(Kind::Ordinary.limit());
+        let expired = builder.expire_leases(Kind::Ordinary);
         self.has_costly_expiry = matches!(expired, Err(NotRun::Refused(_)));
+        builder.go_on_with_preface(cx);
         cx.out.absent.append(&mut builder.absent);
         self.return_to_lanes(&mut builder, cx);
         let BatchBuilder {
@@ -108,6 +119,7 @@ impl Proposer {
             promises,
             weight,
             must_age,
+            huge,
             ..
         } = builder;
         ready.append(&mut self.queue.ready);
@@ -149,7 +161,7 @@ impl Proposer {
             // before them is committed.
             self.pacer.rest_until(cx.now + cx.config.heartbeat_interval);
             let deposed = cx.replica.leader().is_none();
-            for (id, ..) in results {
+            for id in results.iter().map(|(id, ..)| *id).chain(huge.writes().map(|work| work.id)) {
                 cx.forwarder.respond(
                     id,
                     if deposed {
@@ -159,13 +171,13 @@ impl Proposer {
                     },
                 );
             }
-            return cx.out.discard(speculative);
+            return cx.out.discard((speculative, huge));
         }
         self.unlogged.forget_ended(&speculative);
-        self.speculative = Some(speculative);
+        (self.speculative, self.huge) = (Some(speculative), huge);
         self.promises.proposed(renewed, promises);
         if let Some(clock) = &mut self.clock {
-            clock.spares_from = self.promises.oldest();
+            (clock.spares_from, clock.passes_over) = (self.promises.oldest(), self.huge.leases());
         }
 
         let mut hashes = batch.iter().flat_map(ids);

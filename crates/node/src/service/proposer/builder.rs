@@ -9,6 +9,7 @@ use super::super::forwarder::{CallId, ForwardResponse, WireReply};
 use super::super::lease_clock::LeaseClock;
 use super::super::trimming::Trimming;
 use super::super::views::Found;
+use super::huge::{Huge, HugeWrites, Name, Verdict};
 use super::lanes::Kind;
 use super::promises::Promise;
 use super::{IO_UNITS_PER_BATCH, QueuedWrite};
@@ -20,7 +21,7 @@ use caulk_consensus::{
 };
 use caulk_kv::{
     self as kv, Absent, Action, Command, Cost, Effects, ExecContext, Keys, LeaseId, Margin, Meter, NotRun,
-    Revision, Store, WriteId, WriteTag,
+    Response, Revision, Store, WriteId, WriteTag,
 };
 use caulk_storage::Draft;
 use std::collections::VecDeque;
@@ -35,6 +36,13 @@ const MAX_WORK: usize = 1 << 17;
 const MAX_EXPIRED_KEYS: usize = 64;
 /// The bound for leases that have had to wait, as they do if batches are far apart. Ending in time comes before latency.
 const MAX_OVERDUE_KEYS: usize = 2048;
+
+/// A part of a preface takes half as much as its batch may. That is at most a quarter of a huge entry, and at least a sixteenth of that.
+const PARTS_OF_A_HUGE_ENTRY: u64 = 4;
+const LEAST_PART_DIVISOR: usize = 16;
+
+/// A command's response and effects, with their abridged form if that is what the log gets.
+type Executed = (Response, Option<Effects>, Option<Effects>);
 
 /// A draft of log entries, and the speculative store that is kept in step with it.
 pub(in crate::service) struct BatchBuilder {
@@ -52,13 +60,14 @@ pub(in crate::service) struct BatchBuilder {
     pub(super) skipped: Vec<QueuedWrite>,
     pub(super) found_costly: Vec<QueuedWrite>,
     pub(super) costly_answer_bytes: usize,
+    pub(super) huge: HugeWrites,
     pub(super) effects: Vec<(Index, Effects)>,
     /// Each with the entry that it wrote, if any.
     pub(super) results: Vec<(CallId, Result<WireReply, Error>, Option<Index>)>,
     /// How many leases it renews because their replies left late, and the grants and renewals of clients.
     pub(super) renewed: usize,
     pub(super) promises: Vec<Promise>,
-    /// Of the writes that have a result.
+    /// Of the writes that have a result, or have been found to be huge.
     pub(super) weight: usize,
     /// The followers have been warned of it, if it is huge.
     pub(super) has_warned: bool,
@@ -69,6 +78,9 @@ pub(in crate::service) struct BatchBuilder {
     clock: LeaseClock,
     full_bytes: usize,
     quota_bytes: u64,
+    /// An entry that would write out more gets a preface.
+    huge_bytes: u64,
+    has_part: bool,
     may_enable_auth: bool,
     configuration: Option<Arc<Configuration>>,
     ordinary_work: usize,
@@ -83,12 +95,17 @@ impl BatchBuilder {
     pub(super) fn new(
         mut draft: Draft,
         speculative: Store,
-        clock: LeaseClock,
+        mut clock: LeaseClock,
         ready: VecDeque<QueuedWrite>,
+        huge: HugeWrites,
         cx: &Context,
     ) -> BatchBuilder {
         draft.pack(cx.config.compression);
+        clock.passes_over = huge.leases();
         let mut builder = BatchBuilder {
+            huge_bytes: if draft.version() >= Version::FIFTH { cx.config.huge_entry_bytes } else { u64::MAX },
+            has_part: huge.has_part_for(cx.replica),
+            huge,
             after: cx.replica.end(),
             began: cx.now,
             draft,
@@ -168,27 +185,55 @@ impl BatchBuilder {
         self.fill(|_, _| false, |_, _, _| Found::Later);
         self.costly_work_left = 0;
         // There is no limit to pass, and a leader has every value.
-        _ = self.expire_leases(Cost::UNLIMITED);
+        _ = self.expire_leases(Kind::Costly);
     }
 
     /// Call it after the commands, so that renewals which were held up in the queue still count.
-    /// It stops at a lease whose end costs more than `limit`.
-    pub(super) fn expire_leases(&mut self, limit: Cost) -> Result<(), NotRun> {
+    /// It stops at a lease whose end costs more than a write of that `kind` may, unless that is costly.
+    pub(super) fn expire_leases(&mut self, kind: Kind) -> Result<(), NotRun> {
         let mut expired = 0;
         let most = if self.clock.is_overdue(&self.speculative) { MAX_OVERDUE_KEYS } else { MAX_EXPIRED_KEYS };
         while let Some(lease) = self.clock.expired(&self.speculative).filter(|_| expired < most) {
-            let (revoke, meter) = (Command::Revoke(lease), &mut Meter::new(limit));
-            let executed = self.speculative.execute_within(&revoke, &[], self.exec_context(), meter);
-            let (_, effects) = executed?;
+            let (revoke, context) = (Command::Revoke(lease), self.exec_context());
+            let meter = &mut Meter::new(self.limit(Kind::Ordinary));
+            let executed = match self.run(&revoke, &[], context, meter, None) {
+                Err(NotRun::Refused(_)) if kind == Kind::Costly => self.run(
+                    &revoke,
+                    &[],
+                    context,
+                    &mut Meter::new(Cost::UNLIMITED),
+                    Some(Name::EndOf(lease)),
+                ),
+                executed => executed,
+            };
+            let Some((_, effects, abridged)) = executed? else {
+                self.huge.hold(Huge::EndOf(lease));
+                self.clock.passes_over.insert(lease);
+                break;
+            };
             let effects = effects.expect("a lease has ended");
             expired += effects.changes().len().max(1);
-            self.push(effects);
+            self.push_as(effects, abridged);
         }
         if self.clock.wants_tick(&self.speculative) {
             let effects = self.speculative.tick(self.exec_context());
             self.push(effects);
         }
         Ok(())
+    }
+
+    /// Call it last, so that a part takes no room from writes.
+    pub(super) fn go_on_with_preface(&mut self, cx: &mut Context) {
+        self.huge.end_turn().into_iter().for_each(|preface| cx.out.discard(preface));
+        let most = most_part_bytes(cx);
+        let bytes = (self.full_bytes / 2).clamp(most / LEAST_PART_DIVISOR, most);
+        let context = self.exec_context();
+        if self.has_part
+            && let Some(part) = self.huge.next_part(&mut self.speculative, bytes, context)
+        {
+            let index = self.push(part);
+            self.huge.note_part(index);
+        }
     }
 
     /// Nothing of this batch has reached the log or been told to anyone, so every write in it may be sent
@@ -200,6 +245,7 @@ impl BatchBuilder {
             .chain(&self.parked)
             .chain(&self.skipped)
             .chain(&self.found_costly)
+            .chain(self.huge.writes())
             .map(|work| work.id);
         for id in self.results.iter().map(|(id, ..)| *id).chain(waiting) {
             cx.forwarder.respond(id, ForwardResponse::NotExecuted);
@@ -211,12 +257,50 @@ impl BatchBuilder {
         ExecContext { offset: self.draft.end(), lease_clock: self.clock.reading, salt: 0 }
     }
 
+    /// No ordinary write is huge.
+    fn limit(&self, kind: Kind) -> Cost {
+        let mut limit = kind.limit();
+        if kind != Kind::Costly {
+            limit.deleted_key_bytes = self.huge_bytes.min(limit.deleted_key_bytes as u64) as usize;
+        }
+        limit
+    }
+
+    /// A command has a `name` if its limits are so high that it may turn out to be huge. It is then undone, and gives `None`.
+    fn run(
+        &mut self,
+        command: &Command,
+        views: &[kv::HistoricalView],
+        context: ExecContext,
+        meter: &mut Meter,
+        name: Option<Name>,
+    ) -> Result<Option<Executed>, NotRun> {
+        let undo = name.filter(|_| self.huge_bytes < u64::MAX).map(|name| (name, self.speculative.clone()));
+        let (response, effects) = self.speculative.execute_within(command, views, context, meter)?;
+        let Some(((name, before), whole)) = undo.zip(effects.as_ref()) else {
+            return Ok(Some((response, effects, None)));
+        };
+        match self.huge.judge(name, whole, &before, self.huge_bytes) {
+            Verdict::Stands(abridged) => Ok(Some((response, effects, abridged.map(|it| *it)))),
+            Verdict::Waits => {
+                self.speculative = before;
+                Ok(None)
+            }
+        }
+    }
+
     fn push(&mut self, effects: Effects) -> Index {
+        self.push_as(effects, None)
+    }
+
+    fn push_as(&mut self, effects: Effects, mut abridged: Option<Effects>) -> Index {
+        abridged.iter_mut().for_each(|abridged| abridged.set_write_tag(effects.write_tag()));
+        let entry = abridged.as_ref().unwrap_or(&effects);
         self.payload.clear();
         match self.draft.version() {
             #[cfg(feature = "next-version")]
-            Version::MADE_UP => effects.encode_in_next_version(&mut self.payload),
-            Version(_) => effects.encode(&mut self.payload),
+            Version::MADE_UP => entry.encode_in_next_version(&mut self.payload),
+            Version(_) => entry.encode(&mut self.payload),
         }
         let index = self.draft.push(&self.payload);
         self.effects.push((index, effects));
@@ -224,7 +308,7 @@ impl BatchBuilder {
     }
 
     /// The entry says which call it came from, so that its origin can find it if this leader fails before it answers.
-    fn push_write(&mut self, work: &QueuedWrite, mut effects: Effects) -> Index {
+    fn push_write(&mut self, work: &QueuedWrite, mut effects: Effects, abridged: Option<Effects>) -> Index {
         // A renewal is simply sent again.
         if !matches!(effects.action(), Action::Renew(..)) {
             let id = work.id.write_id();
@@ -233,7 +317,7 @@ impl BatchBuilder {
         let (lease, margin) = match *effects.action() {
             Action::Grant { lease, .. } => (lease, Margin::NONE),
             Action::Renew(lease, margin) => (lease, margin),
-            _ => return self.push(effects),
+            _ => return self.push_as(effects, abridged),
         };
         let index = self.push(effects);
         self.promises.push(Promise {
@@ -281,7 +365,7 @@ impl BatchBuilder {
         let trimming = Trimming::new(&self.speculative, cx.config, cx.replica.capacity());
         let unit = trimming.new_unit(cx.replica.end(), cx.replica.wall_clock(), self.draft.compression());
         // A batch that trims begins no unit. With small units, each trim would otherwise call for another.
-        if let Some(anchor) = unit.filter(|_| trim.is_none()) {
+        if let Some(anchor) = unit.filter(|_| trim.is_none() && !self.huge.has_begun()) {
             let interval = trimming.checkpoint_interval();
             let effects = self.speculative.begin_trim_unit(anchor, interval, self.exec_context());
             self.push(effects);
@@ -315,7 +399,7 @@ impl BatchBuilder {
                 return self.skipped.push(work);
             }
             // The speculative store has every earlier entry in it, so permissions are decided in the order of the log.
-            let mut meter = Meter::new(work.kind.limit()).with_quota(self.quota_bytes);
+            let mut meter = Meter::new(self.limit(work.kind)).with_quota(self.quota_bytes);
             let request =
                 match work.write.authorized(&self.speculative, self.configuration.as_deref(), &mut meter) {
                     Ok(request) => request,
@@ -332,7 +416,7 @@ impl BatchBuilder {
                 Some(Request::Kv { command, .. }) => command,
                 Some(Request::Append { record, .. }) => {
                     let effects = self.speculative.append(record.clone(), self.exec_context());
-                    let index = self.push_write(&work, effects);
+                    let index = self.push_write(&work, effects, None);
                     break (Ok(WireReply::Appended(Receipt { index, hash: Hash::default() })), Some(index));
                 }
                 _ => break (Err(Error::NotLeader), None),
@@ -344,14 +428,17 @@ impl BatchBuilder {
             if matches!(command, Command::Grant { .. }) {
                 context.salt = lease_salt(self.leader_id().nonce, context.offset);
             }
-            let executed = self.speculative.execute_within(command, &work.views, context, &mut meter);
-            self.count(work.kind, meter.used(), executed.is_ok());
+            let name = (work.kind == Kind::Costly).then_some(Name::Write(work.id));
+            let executed = self.run(command, &work.views, context, &mut meter, name);
+            self.count(work.kind, meter.used(), matches!(executed, Ok(Some(_))));
             match executed {
-                Ok((response, effects)) => {
-                    break (
-                        Ok(WireReply::Kv(response)),
-                        effects.map(|effects| self.push_write(&work, effects)),
-                    );
+                Ok(Some((response, effects, abridged))) => {
+                    let wrote = effects.map(|effects| self.push_write(&work, effects, abridged));
+                    break (Ok(WireReply::Kv(response)), wrote);
+                }
+                Ok(None) => {
+                    self.weight += work.write.weight();
+                    return self.huge.hold(Huge::Write(Box::new(work)));
                 }
                 Err(NotRun::Refused(kv::Error::TooCostly(_))) if work.kind != Kind::Costly => {
                     return self.found_costly.push(QueuedWrite { kind: Kind::Costly, ..work });
@@ -382,6 +469,10 @@ impl BatchBuilder {
             self.ordinary_work += work(cost).min(work(kind.limit()));
         }
     }
+}
+
+pub(super) fn most_part_bytes(cx: &Context) -> usize {
+    (cx.config.huge_entry_bytes / PARTS_OF_A_HUGE_ENTRY) as usize
 }
 
 /// The revision to go on from, if the writes after `kept` of so many `leaps` may have been dropped.

@@ -7,6 +7,7 @@
 
 mod batch;
 mod builder;
+mod huge;
 mod inheritance;
 mod lanes;
 mod overload;
@@ -28,6 +29,7 @@ use crate::api::{Error, Request};
 use crate::status::LeaseKeeping;
 use caulk_consensus::{Backlog, EntryId, Index, LeaderId, Time};
 use caulk_kv::{Absent, Effects, HistoricalView, Keys, Outcome, Revision, Store};
+use huge::HugeWrites;
 use lanes::{Kind, Lanes};
 use overload::Overload;
 use promises::Promises;
@@ -55,6 +57,8 @@ pub(super) struct Proposer {
     proposed: Index,
     queue: Queue,
     lanes: Lanes,
+    /// The batch that is being built has it, like the speculative store.
+    huge: HugeWrites,
     overload: Overload,
     /// The next lease to expire has too many keys to be revoked on the node's own thread.
     has_costly_expiry: bool,
@@ -151,6 +155,7 @@ impl Proposer {
             proposed: cx.replica.end().index,
             queue: Queue::default(),
             lanes: Lanes::default(),
+            huge: HugeWrites::default(),
             overload: Overload::default(),
             has_costly_expiry: false,
             pending: VecDeque::new(),
@@ -284,8 +289,11 @@ impl Proposer {
             });
         }
         // A warning must have left before the batch touches the disk.
-        let starts =
-            !gives_way && cx.now >= self.batch_due(cx) && !cx.replica.warn_of_flood(self.queue.large_bytes());
+        let starts = !gives_way && cx.now >= self.batch_due(cx) && {
+            let part_bytes =
+                if self.huge.has_part_for(cx.replica) { builder::most_part_bytes(cx) } else { 0 };
+            !cx.replica.warn_of_flood(self.queue.large_bytes() + part_bytes)
+        };
         let held_back = !starts && !self.queue.ready.is_empty();
         if starts && !self.make_batch(cx) {
             // The log takes no batch just now. Whatever ends that will also cause a step.
@@ -362,6 +370,8 @@ impl Proposer {
         self.queue.bytes = self.queue.in_background.map_or(0, |(_, weight)| weight);
         let queued = take(&mut self.queue.ready).into_iter().chain(take(&mut self.queue.parked));
         let queued = queued.chain(take(&mut self.lanes).into_writes()).map(|work| work.id);
+        let huge = take(&mut self.huge);
+        let queued = queued.chain(huge.writes().map(|work| work.id));
         for id in
             harmless.into_iter().map(|pending| pending.id).chain(queued).chain(self.unlogged.take_calls())
         {
@@ -434,7 +444,7 @@ impl Proposer {
         }
         clock.advance(&state.store, cx.replica.confirmed(), cx.replica.missed_a_member_at(), cx.now);
         self.promises.committed(cx.replica.commit().index, |began| clock.is_prompt(began));
-        clock.spares_from = self.promises.oldest();
+        (clock.spares_from, clock.passes_over) = (self.promises.oldest(), self.huge.leases());
         if let Some(speculative) = &self.speculative {
             clock.confirm_if_late(speculative, || cx.replica.request_confirmation());
             if clock.is_ending_a_crowd(speculative) {
@@ -471,7 +481,8 @@ impl Proposer {
         let has_housekeeping = cx.replica.era().is_news_to(speculative)
             || speculative.leaps_in_doubt() > 0
             || builder::trim_point(speculative, cx).is_some()
-            || self.promises.due().len() > 0;
+            || self.promises.due().len() > 0
+            || self.huge.is_due(cx.replica);
         let wanted = if has_writes || has_housekeeping { Time::ZERO } else { clock.due(speculative) };
         wanted.max(self.pacer.due(self.queue.log_bytes(), self.proposed > cx.replica.commit().index))
     }

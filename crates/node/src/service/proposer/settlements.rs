@@ -24,9 +24,10 @@ impl Proposer {
 
     /// Call it before a batch is begun: under load, that is the only time when no job has any writes.
     pub(super) fn settle(&mut self, cx: &mut Context) {
-        let Proposer { settlements, queue, lanes, leader_id, .. } = self;
+        let Proposer { settlements, queue, lanes, huge, leader_id, .. } = self;
         settlements.retain_mut(|Settlement { id, arrived, end }| {
-            let mut waiting = queue.parked.iter().chain(lanes.writes()).chain(&queue.ready);
+            let mut waiting =
+                queue.parked.iter().chain(lanes.writes()).chain(huge.writes()).chain(&queue.ready);
             if end.is_none()
                 && queue.in_background.is_none()
                 && !waiting.any(|work| work.id.member == id.member && work.arrived <= *arrived)

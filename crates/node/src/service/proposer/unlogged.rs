@@ -155,9 +155,7 @@ impl UnloggedRenewals {
 
     /// Makes a speculative store out of one that has only what is in the log.
     pub fn add_to(&self, mut store: Store) -> Store {
-        for (&lease, &began) in &self.began {
-            store.renew_without_entry(lease, began);
-        }
+        store.renew_all_without_entries(self.began.iter().map(|(&lease, &began)| (lease, began)));
         store
     }
 

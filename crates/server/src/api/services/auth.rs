@@ -1,5 +1,6 @@
 //! The Auth service. The store keeps the users and roles and has the rules; here passwords become hashes.
 
+use super::room::tell_of_wait;
 use super::{Answer, Backend, errors, mismatch, tokens};
 use crate::proto::authpb::{self, permission::Type};
 use crate::proto::etcdserverpb as pb;
@@ -8,13 +9,17 @@ use caulk_node::kv::{
     Permission,
 };
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tonic::{Code, Status};
 
 /// A token that is given back must last until this use of it is logged. The committed lease clock may be 30 s behind.
 const LEAST_TIME_LEFT: Duration = Duration::from_secs(60);
 /// A new one that takes longer than this is taken to wait for a slow commit.
 const PATIENCE_FOR_A_TOKEN: Duration = Duration::from_millis(300);
+/// The shortest lease has 2 s, and is renewed when a third of that has passed.
+const HARMLESS_WAIT: Duration = Duration::from_millis(500);
+/// Clients that give up and try again have waited since the line formed. One that never ends must not keep a dead holder's lock for ever.
+const LONGEST_RETRYING: Duration = Duration::from_secs(30);
 
 type Header = Option<pb::ResponseHeader>;
 
@@ -46,8 +51,14 @@ pub async fn authenticate(
         Err(error) if error.message() == failed.message() => PasswordHash::default(),
         Err(error) => return Err(error),
     };
+    let joined_line = Instant::now();
     if !backend.caller.hasher.verify(&backend.account, password, &hash).await? {
         return Err(failed);
+    }
+    // Those behind it may hold leases, and cannot renew them yet. A stranger's guess says nothing, or it could put off every lease.
+    if let Some(wait) = Some(joined_line.elapsed()).filter(|&wait| wait > HARMLESS_WAIT) {
+        let with_retries = backend.caller.hasher.busy_for().min(LONGEST_RETRYING);
+        tell_of_wait(&node.handle, node.caller.credential.clone(), wait.max(with_retries));
     }
     // etcd's Go client signs in again for each stream. A new token is a write, which may take W, and its leases would run out
     // meanwhile. So it keeps the one that it came with, or else shares one with the user's other clients if it must.

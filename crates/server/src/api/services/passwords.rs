@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
 use tokio::sync::Semaphore;
 use tonic::Status;
 
@@ -25,8 +26,8 @@ const MAX_MATCHES: usize = 256;
 
 /// Digests of passwords together with the hashes that they have just matched, oldest first. When a member stops, hundreds of
 /// clients may bring the same one. These are quick hashes, so they are kept only until no password waits any more.
-#[derive(Default)]
-struct Matches(Mutex<VecDeque<[u8; 32]>>);
+/// The time is when the first of them began to wait.
+struct Matches(Mutex<VecDeque<[u8; 32]>>, Instant);
 
 impl Matches {
     fn verify(&self, password: &[u8], hash: &str) -> bcrypt::BcryptResult<bool> {
@@ -80,9 +81,15 @@ impl Hasher {
         .await
     }
 
+    /// For how long there has always been a password to verify.
+    pub fn busy_for(&self) -> Duration {
+        self.matches.lock().upgrade().map_or(Duration::ZERO, |matches| matches.1.elapsed())
+    }
+
     fn matches(&self) -> Arc<Matches> {
         let mut current = self.matches.lock();
-        let matches = current.upgrade().unwrap_or_default();
+        let matches =
+            current.upgrade().unwrap_or_else(|| Arc::new(Matches(Mutex::default(), Instant::now())));
         *current = Arc::downgrade(&matches);
         matches
     }
@@ -150,7 +157,10 @@ mod tests {
         }
         let busy = hasher.threads.acquire_many(HASHING_THREADS as u32).await;
         assert!(hasher.verify(&account, "secret".into(), &hash).now_or_never().is_none());
+        let later = Instant::now() - of_a_waiting_call.1;
+        assert!(hasher.busy_for() >= later);
         drop((busy, of_a_waiting_call));
+        assert_eq!(hasher.busy_for(), Duration::ZERO);
         assert!(hasher.matches().0.lock().is_empty());
     }
 

@@ -4,10 +4,11 @@
 //! for any time and make any number of requests, so each of those takes room by itself.
 
 use super::Backend;
+use crate::Handle;
 use crate::admission::{Account, Claim, Resource};
 use crate::handle::{abandoned, is_abandoned};
 use crate::host::Monotonic;
-use caulk_node::kv::{Command, Outcome, Response, Revision};
+use caulk_node::kv::{Command, Credential, Outcome, Response, Revision};
 use caulk_node::{Clock, Error, Origin, Reply, Request, Snapshot};
 use futures_util::FutureExt;
 use std::future::poll_fn;
@@ -142,9 +143,7 @@ impl Backend {
                 && let Some(wait) =
                     turn.finish(freshness, Monotonic.now().saturating_sub(freshness.since), Instant::now())
             {
-                let notice = Request::Kv { command: Command::renewals_wait(wait), serializable: false };
-                // Nobody needs the answer.
-                drop(handle.request_from(Origin::default(), credential, notice));
+                tell_of_wait(&handle, credential, wait);
             }
             // A stream may not come for its answer for as long as its earlier ones are unread.
             drop(caller.send(result.and_then(|reply| count_backup(reply, &account)).map(|reply| {
@@ -155,6 +154,13 @@ impl Backend {
         });
         answer
     }
+}
+
+/// Has the leader end leases later by `wait`, which is how long their holders wait here for a turn.
+pub(super) fn tell_of_wait(handle: &Handle, credential: Credential, wait: Duration) {
+    let notice = Request::Kv { command: Command::renewals_wait(wait), serializable: false };
+    // Nobody needs the answer.
+    drop(handle.request_from(Origin::default(), credential, notice));
 }
 
 /// Not before the node has answered, or callers who are going to be denied could use up the pool.

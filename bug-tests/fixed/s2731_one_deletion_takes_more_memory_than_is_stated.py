@@ -1,6 +1,6 @@
 """Five members are within their quota, on slow links. One call deletes 120 MB of keys' names, and nobody watches or lists.
 
-What happens: the leader makes a copy of the entry for each peer.
+What happened: the leader made a copy of the entry for each peer.
 What should: no node needs more than 1.25 times the quota plus 512 MiB.
 """
 
