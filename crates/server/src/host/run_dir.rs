@@ -117,7 +117,7 @@ impl RunDir {
         }
     }
 
-    fn remove(&self, name: &str) -> io::Result<()> {
+    pub fn remove(&self, name: &str) -> io::Result<()> {
         match self.directory.lock().remove(name) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             result => result,

@@ -3,13 +3,13 @@
 use super::queues::{QueuePosition, Queues};
 use crate::host::{Monotonic, RunDir};
 use caulk_node::{Clock, Time};
+use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::fs::File;
 use std::marker::PhantomData;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -19,6 +19,10 @@ const FIRST_SLEEP: Duration = Duration::from_millis(100);
 pub(super) const LONGEST_SLEEP: Duration = Duration::from_secs(2);
 /// And it looks this often whether it has become more urgent.
 pub(super) const RAISE_WITHIN: Duration = Duration::from_millis(50);
+/// A ledger that has been locked and unchanged for so long is left to its holder, and the others begin a new one.
+const GIVEN_UP_AFTER: Duration = Duration::from_secs(1);
+
+type Checksum = [u8; 8];
 
 /// What a ledger holds.
 pub(super) trait Shared: Default + Serialize + DeserializeOwned {
@@ -39,26 +43,44 @@ pub(super) trait Shared: Default + Serialize + DeserializeOwned {
 #[derive(Clone)]
 pub(super) struct Ledger<S> {
     run_dir: RunDir,
-    /// The last wait for the lock was in vain.
-    is_stuck: Arc<AtomicBool>,
+    /// If the last wait for the lock was in vain: the file's checksum, and since when that has been so.
+    stuck: Arc<Mutex<Option<(Checksum, Instant)>>>,
     holds: PhantomData<S>,
 }
 
 impl<S: Shared> Ledger<S> {
     pub fn new(run_dir: RunDir) -> Ledger<S> {
-        Ledger { run_dir, is_stuck: Arc::default(), holds: PhantomData }
+        Ledger { run_dir, stuck: Arc::default(), holds: PhantomData }
     }
 
     pub fn is_stuck(&self) -> bool {
-        self.is_stuck.load(Relaxed)
+        self.stuck.lock().is_some()
     }
 
     /// The kernel frees a dead process's lock, but not a paused one's, so this gives up after about 25 ms. It then does not
     /// wait again until it has found the lock free, or each draw would cost that.
     pub fn with<T>(&self, act: impl FnOnce(&mut S) -> T) -> Option<T> {
         let result = self.attempt(if self.is_stuck() { 1 } else { 11 }, act);
-        self.is_stuck.store(result.is_none(), Relaxed);
+        match result {
+            Some(_) => *self.stuck.lock() = None,
+            None => self.note_stuck(Instant::now()),
+        }
         result
+    }
+
+    /// A paused holder goes on with the file that it has open, which nobody else reads any more.
+    pub(super) fn note_stuck(&self, now: Instant) {
+        let mut check = Checksum::default();
+        let _ = self.run_dir.file(S::FILE_NAME).and_then(|file| file.read_exact_at(&mut check, 0));
+        let mut stuck = self.stuck.lock();
+        match *stuck {
+            Some((seen, since)) if seen == check && now < since + GIVEN_UP_AFTER => {}
+            Some((seen, _)) if seen == check => {
+                let _ = self.run_dir.remove(S::FILE_NAME);
+                *stuck = Some((check, now));
+            }
+            _ => *stuck = Some((check, now)),
+        }
     }
 
     /// This never waits.

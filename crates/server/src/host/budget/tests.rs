@@ -159,6 +159,18 @@ fn a_paused_process_is_waited_for_only_once() {
     assert!(budget.schedule.with(|_| ()).is_some() && !budget.schedule.is_stuck());
 }
 
+/// H3081.
+#[test]
+fn the_others_go_on_sharing_without_a_process_that_stays_paused() {
+    let folder = tempfile::tempdir().unwrap();
+    let budget = budget(&folder, u64::MAX);
+    let paused = RunDir::open(Some(folder.path())).unwrap().file(Schedule::FILE_NAME).unwrap();
+    paused.lock().unwrap();
+    assert!(budget.schedule.with(|_| ()).is_none());
+    budget.schedule.note_stuck(Instant::now() + Duration::from_secs(2));
+    assert!(budget.schedule.with(|_| ()).is_some());
+}
+
 #[test]
 fn only_a_background_call_goes_in_pieces_and_only_while_clients_write() {
     let folder = tempfile::tempdir().unwrap();
