@@ -27,7 +27,7 @@ etcd 3.4.16 had 5% (3.3 s) in the last row. The members got a sixth more of thei
 - **The lag of a connection.** A node that is short of CPU reads only as fast as it executes, so the line also forms in the sockets. Once a client has given up a call, its calls are refused while they may have waited
   there for a quarter of their time.
 
-Calls without a deadline keep the old rule. **The cost:** calls that take over half of their deadline with no overload at all are refused too, once a member has 128 of them.
+Calls without a deadline keep the old rule. **The cost:** calls that take over half of their deadline with no overload at all are refused too, once a member has 128 of them, [until that has proved useless](bugs/h3082-slow-calls-were-refused-without-any-overload.md).
 At first [a quarter was enough](bugs/h2161-bursts-over-a-long-link-were-refused.md), if they came in bursts.
 
 ## Why three times the peak still fails

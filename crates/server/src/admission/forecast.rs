@@ -5,6 +5,9 @@
 //!
 //! Small calls overtake large ones, so a call is judged only by others of its method that have about its deadline.
 //!
+//! Calls may also be slow whatever the line, for distance or a slow disk. That shows once the line has been cut to no avail, and
+//! nothing is refused then for as long as they take about that time.
+//!
 //! Only answers count. Without a leader there are none, and a shorter line would not help. The forecast lasts only as long as those
 //! answers took, so nothing of an overload outlasts it. See journal/deadlines-under-overload.md.
 
@@ -22,6 +25,10 @@ const SLOW_DIVISOR: u32 = 4;
 const QUICK_DIVISOR: u32 = 8;
 /// Refusals then begin only once calls take longer than they may be expected to. They go on down to this part of that.
 const GOES_ON_FROM: f64 = 0.8;
+/// A cut was to no avail if the line is down to the first part of what it was, and calls still take the second.
+const IN_VAIN: (f64, f64) = (0.9, 0.97);
+/// They then count as unchanged within this factor, unless they come as near to their deadlines.
+const UNCHANGED: f64 = 1.15;
 /// It takes so many slow answers, since a few large lists are slow without any line.
 const SLOW_ANSWERS: u32 = 32;
 /// And they must keep coming for this part of the time that they took. After a stall they all come at once.
@@ -43,6 +50,10 @@ struct State {
     verdict: Option<(Duration, Instant)>,
     sample: Option<Sample>,
     quick_at: Option<Instant>,
+    /// The longest line since refusals began, and how long calls took with that.
+    before_the_cut: (u64, Duration),
+    /// What calls have been found to take with any line.
+    floor: Option<Duration>,
 }
 
 /// The slow answers since the last verdict.
@@ -75,9 +86,10 @@ impl Forecast {
             return;
         }
         let mut kinds = self.0.lock();
-        let State { verdict, sample, quick_at } = kinds.entry(call.kind()).or_default();
+        let State { verdict, sample, quick_at, before_the_cut, floor } =
+            kinds.entry(call.kind()).or_default();
         if took < call.allowed / QUICK_DIVISOR {
-            *quick_at = Some(now);
+            (*quick_at, *floor) = (Some(now), None);
         }
         sample.take_if(|sample| sample.began + 2 * sample.usual() < now);
         if took < call.allowed / SLOW_DIVISOR {
@@ -97,10 +109,25 @@ impl Forecast {
         {
             // Either alone can be too high: the first if a burst meets a long link, and the second if the line has other kinds.
             let per_place = it.took.div_f64(it.places as f64).min(lasted / it.answers);
-            let part = if verdict.is_some_and(|(_, until)| now < until) { GOES_ON_FROM } else { 1.0 };
+            let (line, goes_on) =
+                (it.places / u64::from(it.answers), verdict.is_some_and(|(_, until)| now < until));
+            if !goes_on || line > before_the_cut.0 {
+                *before_the_cut = (line, it.usual());
+            } else if line as f64 <= before_the_cut.0 as f64 * IN_VAIN.0
+                && it.usual() >= before_the_cut.1.mul_f64(IN_VAIN.1)
+            {
+                *floor = Some(it.usual());
+            }
+            floor.take_if(|floor| {
+                let near =
+                    floor.div_f64(UNCHANGED)..floor.mul_f64(UNCHANGED).min(call.allowed.div_f64(UNCHANGED));
+                !near.contains(&it.usual())
+            });
+            let part = if goes_on { GOES_ON_FROM } else { 1.0 };
             let is_line = quick_at.is_some_and(|at| now < at + 2 * it.usual())
                 || it.usual() >= (call.allowed / EXPECTED_DIVISOR).mul_f64(part);
-            *verdict = (is_line && it.answers > it.prompt).then_some((per_place, now + it.usual()));
+            *verdict = (is_line && floor.is_none() && it.answers > it.prompt)
+                .then_some((per_place, now + it.usual()));
         }
     }
 
@@ -167,6 +194,21 @@ mod tests {
     #[test]
     fn distance_alone_refuses_nothing() {
         assert_eq!(Cluster::new(450 * MS).run(10, 100, 15_000).1, 0);
+    }
+
+    /// H3082.
+    #[test]
+    fn calls_that_are_slow_with_any_line_are_soon_let_in_again_and_an_overload_is_still_noticed() {
+        for distance in [550, 600, 700, 800] {
+            let mut cluster = Cluster::new(MS);
+            cluster.run(10, 100, 1000);
+            cluster.distance = distance * MS;
+            cluster.run(10, 100, 5000);
+            assert_eq!(cluster.run(10, 100, 15_000), (150_000, 0), "{distance} ms");
+            cluster.distance = MS;
+            let (in_time, _) = cluster.run(30, 10, 15_000);
+            assert!(in_time > 150_000 * 7 / 10, "{in_time} after {distance} ms");
+        }
     }
 
     /// H2161. Nor do they once an overload has passed.
