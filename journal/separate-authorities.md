@@ -21,4 +21,4 @@ but it needs a new format, and records no refusal. So a member names the users o
 Each call has its own description. One that prints the whole request is used only for types that have no password or value.
 
 The existing throttle, one line of a kind in 10 s, would lose most of an ordinary script's calls. One ration for all would let a stranger's refused calls hide an administrator's. So there is a ration for each source, call and
-ending, and one for each ending. Together they allow three lines a second in the long run. The first version took the account of an address for the source. That ends with its last connection, so a flood of short connections was logged in full, as the test showed. A caller who may delete ranges can still hide a deletion among a hundred of its own, but is named in those.
+ending, and one for each ending. Together they allow three lines a second in the long run. The first version took the account of an address for the source. That ends with its last connection, so a flood of short connections was logged in full, as the test showed. A range deletion that has deleted keys [is not rationed](bugs/s3083-a-range-deletion-could-be-hidden-from-the-audit-log.md).

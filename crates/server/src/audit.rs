@@ -2,6 +2,8 @@
 //!
 //! Anybody can make such calls, if only to be refused. So lines are rationed, first by source, call and ending, so that a flood
 //! hides only its own kind, and then by ending alone, which bounds the log. What is left out is counted, and reported.
+//!
+//! A range deletion that has deleted keys is never left out. Only a caller who may write can make those, and no faster than that.
 
 use crate::admission::Source;
 use parking_lot::Mutex;
@@ -23,6 +25,8 @@ static LEDGER: LazyLock<Mutex<Ledger>> = LazyLock::new(Mutex::default);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Ending {
     Done,
+    /// The same, and it has deleted keys of a range.
+    Deleted,
     Failed,
     /// The caller left, or its deadline passed.
     Unknown,
@@ -60,7 +64,7 @@ impl Drop for Entry {
         if ledger.admit(*source, call, *ending, Instant::now()) {
             drop(ledger);
             let ending = match ending {
-                Ending::Done => "done",
+                Ending::Done | Ending::Deleted => "done",
                 Ending::Failed => "failed",
                 Ending::Unknown => "abandoned",
             };
@@ -124,6 +128,9 @@ struct Ledger {
 
 impl Ledger {
     fn admit(&mut self, source: Source, call: &'static str, ending: Ending, now: Instant) -> bool {
+        if ending == Ending::Deleted {
+            return true;
+        }
         let kind = (source, call, ending);
         let rations =
             (OF_A_SOURCE.take(self.of_sources.get(&kind), now), OF_ALL.take(self.of_all.get(&ending), now));

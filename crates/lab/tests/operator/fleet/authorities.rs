@@ -71,6 +71,12 @@ fn administrative_calls_and_range_deletions_are_logged_with_their_caller_and_no_
         r#"{{"success": [{{"request_delete_range": {range}}}], "failure": [{{"request_put": {put}}}]}}"#
     );
     call("kv/txn", &format!(r#"{{"success": [{{"request_txn": {inner}}}]}}"#))?;
+    // S3083.
+    for _ in 0..150 {
+        call("kv/put", put)?;
+        call("kv/deleterange", range)?;
+        call("kv/deleterange", range)?;
+    }
     call("auth/user/add", r#"{"name": "root", "password": "secret"}"#)?;
     call("auth/user/changepw", r#"{"name": "root", "password": "secret2"}"#)?;
     call("auth/user/grant", r#"{"user": "root", "role": "root"}"#)?;
@@ -86,6 +92,7 @@ fn administrative_calls_and_range_deletions_are_logged_with_their_caller_and_no_
 
     let text = wait_for_words(&log, r#" as "root": done"#)?;
     ensure!(text.matches("audit: RoleAdd").count() < 300, "the flood was logged in full");
+    ensure!(text.matches("done (1 deleted").count() == 151, "a deletion was left out:\n{text}");
     for words in [
         r#"audit: DeleteRange ("a" up to "b") by 127."#,
         "done (1 deleted, revision 3)",

@@ -5,7 +5,9 @@ use super::{Answer, Backend};
 use crate::Url;
 use crate::audit::{Ending, Entry, brief};
 use crate::proto::caulk::{AddKeeperRequest, AddKeeperResponse};
-use crate::proto::etcdserverpb::{self as pb, alarm_request::AlarmAction, request_op::Request};
+use crate::proto::etcdserverpb::{
+    self as pb, alarm_request::AlarmAction, request_op::Request, response_op::Response,
+};
 use caulk_node::kv::Credential;
 use futures_util::FutureExt;
 use futures_util::future::Inspect;
@@ -13,7 +15,9 @@ use std::fmt::{self, Debug};
 use std::sync::Arc;
 
 /// Of a call's request, unless that is not to be logged, and of its answer.
-pub struct Words<Q, A>(fn(&Q) -> Option<String>, fn(&A) -> String);
+pub struct Words<Q, A>(fn(&Q) -> Option<String>, fn(&A) -> Done);
+
+type Done = (Ending, String);
 
 type End<A> = Box<dyn FnOnce(&Answer<A>) + Send>;
 
@@ -39,9 +43,9 @@ where
     }
 }
 
-pub(super) fn conclude(entry: &mut Entry, answer: Result<String, &tonic::Status>) {
+pub(super) fn conclude(entry: &mut Entry, answer: Result<Done, &tonic::Status>) {
     match answer {
-        Ok(words) => entry.end(Ending::Done, words),
+        Ok((ending, words)) => entry.end(ending, words),
         Err(error) => entry.end(Ending::Failed, brief(format_args!("{:?}", error.message()))),
     }
 }
@@ -60,8 +64,8 @@ impl Backend {
     }
 }
 
-fn silence<A>(_: &A) -> String {
-    String::new()
+pub(super) fn silence<A>(_: &A) -> Done {
+    (Ending::Done, String::new())
 }
 
 /// For a request that can hold no secret.
@@ -96,8 +100,10 @@ pub const NEW_USER: Words<pb::AuthUserAddRequest, pb::AuthUserAddResponse> =
 pub const NEW_PASSWORD: Words<pb::AuthUserChangePasswordRequest, pb::AuthUserChangePasswordResponse> =
     Words(|it| name(&it.name), silence);
 /// Another member can name this token's user only by that mark.
-pub const LOGIN: Words<pb::AuthenticateRequest, pb::AuthenticateResponse> =
-    Words(|it| name(&it.name), |it| format!("token {}", fingerprint(&digest(it.token.as_bytes()))));
+pub const LOGIN: Words<pb::AuthenticateRequest, pb::AuthenticateResponse> = Words(
+    |it| name(&it.name),
+    |it| (Ending::Done, format!("token {}", fingerprint(&digest(it.token.as_bytes())))),
+);
 pub const ALARM: Words<pb::AlarmRequest, pb::AlarmResponse> = Words(
     |it| (it.action() != AlarmAction::Get).then(|| format!("{:?} {:?}", it.action(), it.alarm())),
     silence,
@@ -105,17 +111,39 @@ pub const ALARM: Words<pb::AlarmRequest, pb::AlarmResponse> = Words(
 
 pub const DELETION: Words<pb::DeleteRangeRequest, pb::DeleteRangeResponse> = Words(
     |it| (!it.range_end.is_empty()).then(|| brief(format_args!("{:?}", Span(it)))),
-    |it| format!("{} deleted, revision {}", it.deleted, it.header.as_ref().map_or(0, |it| it.revision)),
+    |it| after_deleting(it.deleted, &it.header),
 );
 
 pub const TRANSACTION: Words<pb::TxnRequest, pb::TxnResponse> = Words(
     |txn| {
         let mut spans = Vec::new();
         gather(txn, &mut spans);
-        (!spans.is_empty()).then(|| brief(format_args!("may delete {spans:?}")))
+        match spans.len() {
+            0 => None,
+            1 => Some(brief(format_args!("may delete {spans:?}"))),
+            // The list may be cut short.
+            count => Some(brief(format_args!("may delete {count} ranges: {spans:?}"))),
+        }
     },
-    |it| format!("succeeded: {}, revision {}", it.succeeded, it.header.as_ref().map_or(0, |it| it.revision)),
+    |it| {
+        let (ending, words) = after_deleting(deleted_by(it), &it.header);
+        (ending, format!("succeeded: {}, {words}", it.succeeded))
+    },
 );
+
+fn after_deleting(keys: i64, header: &Option<pb::ResponseHeader>) -> Done {
+    let ending = if keys > 0 { Ending::Deleted } else { Ending::Done };
+    (ending, format!("{keys} deleted, revision {}", header.as_ref().map_or(0, |it| it.revision)))
+}
+
+fn deleted_by(txn: &pb::TxnResponse) -> i64 {
+    let each = txn.responses.iter().map(|op| match &op.response {
+        Some(Response::ResponseDeleteRange(it)) => it.deleted,
+        Some(Response::ResponseTxn(inner)) => deleted_by(inner),
+        _ => 0,
+    });
+    each.sum()
+}
 
 /// The decoder has bounded the nesting, and with it this recursion.
 fn gather<'a>(txn: &'a pb::TxnRequest, spans: &mut Vec<Span<'a>>) {

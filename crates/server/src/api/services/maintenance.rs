@@ -43,7 +43,7 @@ pub fn snapshot(
     async move {
         let mut entry = backend.audit("Snapshot", String::new());
         let reply = backend.request(Request::Snapshot).await;
-        super::audited::conclude(&mut entry, reply.as_ref().map(|_| String::new()));
+        super::audited::conclude(&mut entry, reply.as_ref().map(super::audited::silence));
         drop(entry);
         let Reply::Snapshot(snapshot) = reply? else {
             return Err(mismatch());
