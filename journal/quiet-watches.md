@@ -48,7 +48,7 @@ No one rule serves this. A watch from S must be confirmed below S for npm's libr
 | Put the first events into the confirmation | The Go and npm libraries drop them |
 | Confirm as etcd does, just before the first events | A break between the two would lose events again ([W441](bugs/w441-a-confirmation-made-a-client-skip-events.md)) |
 | Confirm as etcd does, unless the watch asks for progress | It needs no user agent. But 0.4 lets every client resume after any message, and those that do could miss events |
-| **Confirm as etcd does only for gRPC's C++ library, unless it asks for progress** | Chosen. Nothing changes for any other client |
+| **Confirm as etcd does only for gRPC's C++ library, unless it asks for progress** | Chosen. So is a watch that is asked for as etcd's grpc-proxy does, since [that hides its clients](bugs/w2702-a-watch-of-the-past-is-confirmed-below-its-start.md) |
 
 ## With the real libraries
 

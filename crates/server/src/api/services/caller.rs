@@ -41,8 +41,8 @@ pub struct Caller {
     pub source: Source,
     /// A change of members is to be made only while the leader has this [`standing`](caulk_node::Status::standing).
     pub provided: Option<u64>,
-    /// It names gRPC's library for C++ as its user agent. Only streams are told.
-    pub is_cpp: bool,
+    /// Only streams are told.
+    pub library: Library,
     /// Keeps the token from ending while the call lasts.
     _token: Option<TokenUse>,
     /// The token itself, if this call renews it.
@@ -50,6 +50,24 @@ pub struct Caller {
     /// These two are shared by all callers.
     pub(super) tokens: Arc<TokensInUse>,
     pub(super) hasher: Arc<Hasher>,
+}
+
+/// The library for gRPC that a caller names as its user agent.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Library {
+    Cpp,
+    Go,
+    Other,
+}
+
+impl Library {
+    pub fn of(agent: &str) -> Library {
+        let known = [("grpc-c++/", Library::Cpp), ("grpc-go/", Library::Go)];
+        known
+            .into_iter()
+            .find(|(name, _)| agent.contains(name))
+            .map_or(Library::Other, |(_, library)| library)
+    }
 }
 
 impl Caller {
@@ -60,7 +78,7 @@ impl Caller {
             client: Arc::default(),
             source: std::net::SocketAddr::from(([0; 4], 0)).into(),
             provided: None,
-            is_cpp: false,
+            library: Library::Other,
             _token: None,
             token_text: None,
             tokens: Arc::new(TokensInUse::new(args.token_ttl())),

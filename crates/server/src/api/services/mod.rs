@@ -30,7 +30,7 @@ mod tokens;
 pub mod upgrade;
 pub mod watch;
 
-pub use caller::{Caller, ClientCertificate};
+pub use caller::{Caller, ClientCertificate, Library};
 pub use lasting::StreamLimit;
 pub use room::Room;
 

@@ -4,7 +4,7 @@
 //! holds up its own stream and nothing else. Each watch is charged to its client's source for as long as it lasts.
 
 use super::events::{Completed, Response, complete, size_if_small, split};
-use super::{Answer, Backend, Caller, Piece, errors};
+use super::{Answer, Backend, Caller, Library, Piece, errors};
 use crate::admission::Claim;
 use crate::proto::etcdserverpb::watch_create_request::FilterType;
 use crate::proto::etcdserverpb::{self as pb, watch_request::RequestUnion};
@@ -224,7 +224,12 @@ fn watch_of(create: pb::WatchCreateRequest, caller: &Caller) -> kv::Watch {
         no_deletes: filters(FilterType::Nodelete),
         progress_notify: create.progress_notify,
         // No one revision suits both etcd-cpp-apiv3, which never asks for progress, and the libraries that resume after it.
-        compares_confirmation: caller.is_cpp && !create.progress_notify,
+        compares_confirmation: match caller.library {
+            Library::Cpp => !create.progress_notify,
+            // So etcd's grpc-proxy asks, for any of its clients. Go's library never resumes after a confirmation.
+            Library::Go => create.progress_notify && create.prev_kv,
+            Library::Other => false,
+        },
         keys: Keys { key: create.key, end: create.range_end },
         ..kv::Watch::default()
     }

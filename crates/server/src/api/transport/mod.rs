@@ -26,7 +26,7 @@ pub use reader::{STREAM_WINDOW_BYTES, cancelled};
 #[cfg(test)]
 pub(super) use to_json::LARGEST_DECODED;
 
-use super::services::{Answer, Backend, Piece, errors};
+use super::services::{Answer, Backend, Library, Piece, errors};
 use crate::admission::{Claim, Hurried, Resource};
 use crate::dial::{CLUSTER_HEADER, PROVIDED_HEADER, WrongCluster};
 use crate::tls::Tls;
@@ -146,11 +146,11 @@ impl Transports {
             let standing = hexadecimal(&PROVIDED_HEADER, standing, "a leader's standing")?;
             Arc::make_mut(&mut backend).caller.provided = Some(standing);
         }
-        let is_cpp = |agent: &str| agent.contains("grpc-c++/");
         if call.waits_for_others
-            && headers.get(http::header::USER_AGENT).and_then(|it| it.to_str().ok()).is_some_and(is_cpp)
+            && let Some(agent) = headers.get(http::header::USER_AGENT).and_then(|it| it.to_str().ok())
+            && let library @ (Library::Cpp | Library::Go) = Library::of(agent)
         {
-            Arc::make_mut(&mut backend).caller.is_cpp = true;
+            Arc::make_mut(&mut backend).caller.library = library;
         }
         let deadline = Deadline::of(headers)?;
         let came_at = deadline.map(|_| self.client.lag.came_at(Instant::now()));
