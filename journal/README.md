@@ -148,6 +148,7 @@ The entries assume that you know Raft and etcd, and these six things.
 - [Reads of a few keys at an old revision wait in a line](old-reads-of-single-keys.md)
 - [Previous values are fetched far ahead](previous-values-ahead.md)
 - [Watchers that resume, and Tails, share their reading of the log](shared-catching-up.md)
+- [Callers that wait cost nothing, and are served in turn](idle-and-costly-callers.md)
 - [Costly client tasks move to relief threads](relief-threads.md)
 - [A watch's header is its own position](watch-headers.md)
 - [A quiet watch keeps its place without a message](quiet-watches.md)

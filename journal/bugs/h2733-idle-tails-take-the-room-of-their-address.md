@@ -1,14 +1,14 @@
-# H2733: idle Tails take the room of their address
+# H2733: idle Tails took the room of their address
 
-**Status: open.** A test of clients and their libraries found it, at 5d6fa5e9. No fix has been tried.
+**Status: fixed.** A test of clients and their libraries found it, at 5d6fa5e9.
 
-**How it shows.** With 7,000 Tails, that address's puts took 0.3 to 2 s. With 15,000, all but 256 ended as "too many requests", and a read took 7 s. With 4,000, a pause of 5 s ended 1,856. As many watches cost nothing.
+**How it showed.** With 7,000 Tails, that address's puts took 0.3 to 2 s. With 15,000, all but 256 ended as "too many requests", and a read took 7 s. As many watches cost nothing.
 
-**What helps.** Keep to a few hundred Tails on a member.
+**Cause.** A Tail held one of its address's 6,144 places in the node while it waited for a record. Those that queued counted as late, so the room shrank to 256.
 
-**Cause,** by reading. `ask_apart` in `api/services/room.rs` holds one of an address's 6,144 places while a Tail waits for a record. Those that queue count as late,
-so `Admitted::leave` in `node_room.rs` shrinks the room to 256. An idle Tail is never prompt enough to give any back.
+**Fix.** Tails take no room. An address has as many places for them as it may have streams, and their requests enter the node in turn with those of watches. A read that waits in the node
+ends as soon as its client has gone.
 
-**Lead.** Let a Tail wait outside the room, as a watch does.
+**Cost.** An address can have 16,384 more requests in a node.
 
-**Test,** expected to fail: [`h2733_idle_tails_take_the_room_of_their_address`](../../bug-tests/open/h2733_idle_tails_take_the_room_of_their_address.py).
+**Test.** `tails_that_wait_in_the_node_leave_their_source_all_its_room`. On real processes, the slowest of 40 reads beside 15,000 Tails took 0.03 s.

@@ -1,15 +1,13 @@
-# H2734: writes that read old revisions starve old lists
+# H2734: writes that read old revisions starved old lists
 
-**Status: open.** A test of crowds of clients found it, at 5d6fa5e9. 0.3 has it too. No fix has been tried.
+**Status: fixed.** A test of crowds of clients found it, at 5d6fa5e9. 0.3 has it too.
 
-**How it shows.** Each read of the disk takes 1 ms. Four callers send transactions that count 50 keys at an old revision and put a key. Another address's first page of 20 keys, at an old revision, times out after 13 s.
-If the transactions lack their put, it takes 0.2 s. Narrow reads are not starved.
+**How it showed.** Each read of the disk takes 1 ms. Four callers send transactions that count 50 keys at an old revision and put a key. Another address's first page of 20 keys, at an old revision, timed out after 13 s.
 
-**What helps.** Read old revisions outside writes.
+**Cause.** A view's second try waits until no job has a large allowance, and every write's first try had one. The leader runs before the reads in each step, so a write always started the next job.
 
-**Cause,** by reading. In `service/views.rs`, `allowance` makes a second try wait until no job has a large allowance, and every write's first try has one. `Service::step` runs the leader before `serve_reads`,
-so a write always starts the next job.
+**Fix.** Whoever is turned away gets a place in a line, and what it waits for is kept for it: a job, the one job for wide ranges, or the pool. [The decision](../idle-and-costly-callers.md) has the options. That page now takes 0.7 s.
 
-**Lead.** Give first tries only the small allowance while a second try waits.
+**Cost.** While a second try waits, first tries get only 4 MiB. A write that does not come back for its turn leaves one job unused for a heartbeat's interval.
 
-**Test,** expected to fail: [`h2734_writes_that_read_old_revisions_starve_old_lists`](../../bug-tests/open/h2734_writes_that_read_old_revisions_starve_old_lists.py).
+**Tests.** `what_one_waits_for_is_kept_for_it_and_the_rest_is_not`, and [`h2734_writes_that_read_old_revisions_starve_old_lists`](../../bug-tests/fixed/h2734_writes_that_read_old_revisions_starve_old_lists.py).

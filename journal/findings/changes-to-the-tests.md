@@ -1327,6 +1327,11 @@ Five programs changed as they moved to `bug-tests/fixed`. Each still fails on th
 - W2713's demands both the refusal and the warning under `--allow-slow`, where either used to do.
 - W2738's waits for the full disk to be reported, in place of a fixed time.
 
+## Tails have places of their own
+
+`streams_locks_and_probes_stay_within_their_sources_room_and_renewals_have_a_reserve` demanded that Tails take their address's room, which was [H2733](../bugs/h2733-idle-tails-take-the-room-of-their-address.md).
+It no longer has a row for them. `tails_that_wait_in_the_node_leave_their_source_all_its_room` demands their new bound exactly, also once they have been given up. Nobody else has checked this yet.
+
 ## After long syncs were told from narrow disks
 
 `a_slow_majority_is_kept_busy_and_is_never_given_much_more_than_the_horizon` demanded rounds of about 2 s from a majority whose least round trip is 1 s. That limit is the cause of [H2526](../bugs/h2526-long-syncs-starve-a-needed-voter.md).

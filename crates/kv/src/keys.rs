@@ -12,7 +12,8 @@ impl Keys {
         Keys { key: Bytes::new(), end: Bytes::from_static(&[0]) }
     }
 
-    pub(crate) fn is_single(&self) -> bool {
+    /// Whether it names one key, and no range.
+    pub fn is_single(&self) -> bool {
         self.end.is_empty()
     }
 

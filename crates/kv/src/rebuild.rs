@@ -14,6 +14,7 @@ use crate::effects::{Action, Effects};
 use crate::execute::ExecContext;
 use crate::leases::MIN_TTL_SECONDS;
 use crate::read::NotRun;
+use crate::record::Record;
 use crate::store::Store;
 use crate::tree::Tree;
 use crate::view::HistoricalView;
@@ -71,7 +72,18 @@ impl Effects {
                 None => drop(tree.remove(&keys.key[..])),
             }
         }
-        let mut scratch = Store::scratch(tree, before);
+        self.execute_on(tree, command, read, views)
+    }
+
+    /// `tree` has the keys that are `read` as they were just before this entry.
+    pub(crate) fn execute_on(
+        &self,
+        tree: Tree<Record>,
+        command: &Command,
+        read: &[Keys],
+        views: &[HistoricalView],
+    ) -> Result<Response, NotRebuilt> {
+        let mut scratch = Store::scratch(tree, Revision(self.revision.0 - 1));
         // Leases have no history, but those that the write used must have existed.
         for lease in self.changes.iter().map(|(record, _)| record.header().lease).filter(|lease| lease.0 != 0)
         {
@@ -97,7 +109,7 @@ impl Effects {
 }
 
 /// The least range that covers them all.
-fn span(all: &[Keys]) -> Keys {
+pub(crate) fn span(all: &[Keys]) -> Keys {
     let end_of =
         |it: &Keys| if it.is_single() { [&it.key[..], &[0]].concat().into() } else { it.end.clone() };
     let key = all.iter().map(|keys| keys.key.clone()).min().unwrap_or_default();
@@ -117,7 +129,7 @@ impl Op {
         if is_too_many { vec![span(&read)] } else { read }
     }
 
-    fn note_keys_read(&self, read: &mut Vec<Keys>) {
+    pub(crate) fn note_keys_read(&self, read: &mut Vec<Keys>) {
         let mut note = |keys: &Keys| {
             if read.len() > MOST_VIEWS || !read.contains(keys) {
                 read.push(keys.clone());

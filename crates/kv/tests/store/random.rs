@@ -71,6 +71,41 @@ fn random_commands_agree_with_the_model_and_both_copies_stay_identical() {
     assert!(beyond_history > 0);
 }
 
+/// H1067.
+#[test]
+fn the_responses_to_many_writes_are_rebuilt_from_one_look_at_the_past() {
+    let mut rebuilt = 0;
+    for seed in 0..300 {
+        let (Run { mut cluster, mut random, .. }, mut entries) = (Run::new(seed), Vec::new());
+        for _ in 0..100 + seed {
+            let (command, before) = (random.command(), cluster.follower.revision());
+            let response = cluster.run(&command);
+            random.revision = cluster.follower.revision();
+            if random.revision > before {
+                let effects = Effects::decode(cluster.log.values().last().unwrap()).unwrap();
+                let is_sought = matches!(command, Command::Op(_))
+                    && !command.reads_at_a_revision()
+                    && random.rng.u8(..8) == 0;
+                entries.push((effects, is_sought.then(|| (command, response.unwrap()))));
+            }
+        }
+        let entries = &entries[entries.len() / 2..];
+        let mut past =
+            Reenactment::of(entries.iter().flat_map(|(_, sought)| sought).map(|(command, _)| command));
+        for keys in past.ranges() {
+            past.begin_with(&cluster.view(&keys, Revision(entries[0].0.revision().0 - 1)));
+        }
+        for (effects, sought) in entries {
+            if let Some((command, response)) = sought {
+                assert_eq!(past.response(effects, command).as_ref(), Some(response), "{command:#?}");
+                rebuilt += 1;
+            }
+            past.pass(effects);
+        }
+    }
+    assert!(rebuilt > 300, "{rebuilt}");
+}
+
 #[test]
 fn damaged_payloads_and_chunks_are_refused_or_taken_but_never_panic() {
     let mut run = Run::new(1);

@@ -34,6 +34,7 @@ mod spill;
 mod state;
 mod stretch;
 mod trimming;
+mod view_turns;
 mod views;
 mod watches;
 mod write_request;
@@ -116,6 +117,7 @@ enum Finished {
     LookedUp(calls::LookedUp),
     HistoricalView(Rewound),
     Search(Searched),
+    Reenacted(calls::Reenacted),
     CatchUp(CaughtUp),
     Watchers(Box<Watchers>),
 }
@@ -248,6 +250,10 @@ impl Service {
                 let (handlers, mut cx) = self.enter(replica);
                 handlers.calls.finish_search(searched, &mut cx);
             }
+            Some(Finished::Reenacted(reenacted)) => {
+                let (handlers, mut cx) = self.enter(replica);
+                handlers.calls.finish_reenactment(reenacted, &mut cx);
+            }
             Some(Finished::CatchUp(caught_up)) => {
                 let (handlers, mut cx) = self.enter(replica);
                 handlers.watches.finish_catch_up(caught_up, &mut cx);
@@ -293,6 +299,9 @@ impl Service {
         handlers.deliver_own_messages(&mut cx);
         handlers.calls.serve_reads(&mut cx);
         handlers.watches.step(handlers.calls, &mut cx);
+        if cx.views.forget_absent_askers(cx.now) {
+            handlers.calls.handle_view();
+        }
         cx.views.forget_unused(cx.applier.state(), cx.out, cx.now);
 
         if cx.forwarder.intake.sends(cx.now, cx.config.batch_interval, cx.replica.has_messages()) {

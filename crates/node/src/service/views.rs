@@ -13,6 +13,7 @@
 use super::history::{History, LinkCache, Shortcut};
 use super::outbox::Outbox;
 use super::state::State;
+use super::view_turns::{Asker, Free, Need, ViewTurns};
 use super::{Context, Finished};
 use crate::api::{Error, MemoryShare, Request};
 use crate::config::Config;
@@ -66,6 +67,7 @@ pub(super) struct ViewCache {
     /// In the order of their last use. A large one stays here for as long as any call has it.
     kept: Vec<Kept>,
     running: Vec<Wanted>,
+    turns: ViewTurns,
     /// The jobs that have ended since the blocked reads were last tried.
     news: Vec<Wanted>,
     /// For the pages of listings. It goes with the last view.
@@ -224,13 +226,13 @@ pub(super) enum Found {
 pub(super) fn find(
     keys: &Keys,
     revision: Revision,
-    extent: Extent,
+    (asker, extent): (Asker, Extent),
     held: Option<&[HistoricalView]>,
     share: Option<&Share>,
     cx: &mut Context,
 ) -> Found {
     at_hand(keys, revision, held, cx)
-        .map_or_else(|| make(keys, revision, extent, held, share, cx), Found::Ready)
+        .map_or_else(|| make(keys, revision, (asker, extent), held, share, cx), Found::Ready)
 }
 
 /// The first half of [`find`]: a view that is cached, or that the changes in memory give.
@@ -267,7 +269,7 @@ pub(super) fn at_hand(
 pub(super) fn make(
     keys: &Keys,
     revision: Revision,
-    extent: Extent,
+    (asker, extent): (Asker, Extent),
     held: Option<&[HistoricalView]>,
     share: Option<&Share>,
     cx: &mut Context,
@@ -296,9 +298,17 @@ pub(super) fn make(
     if is_small_page && state.bulky_entry_end <= cx.replica.trim().end {
         wanted.priority = Priority::Page;
     }
-    let is_in_the_way =
-        |job: &Wanted| job.revision == revision && job.keys.covers(keys) || job.is_wide && is_wide;
-    if !cache.has_job_for(wanted.priority) || cache.running.iter().any(is_in_the_way) {
+    if cache.running.iter().any(|job| job.revision == revision && job.keys.covers(keys)) {
+        return Found::Later;
+    }
+    wanted.is_listing = may_list && cache.too_little_for(&wanted).is_some();
+    let is_large = held.is_some() && cache.too_little_for(&wanted).is_some();
+    let need = Need { asker, address: share.map(|share| share.address()), is_wide, is_large };
+    let may_start = match wanted.priority {
+        Priority::Page => cache.free_jobs(Priority::Page) > 0,
+        _ => cache.turns.take(need, cache.free(), cx.now + cx.config.heartbeat_interval),
+    };
+    if !may_start {
         return Found::Later;
     }
     let Some(history) = History::of(cx).filter(|_| cx.now >= cx.views.retry_at) else {
@@ -306,7 +316,6 @@ pub(super) fn make(
     };
     let pool = pool_bytes(store);
     if let Some(held) = held {
-        wanted.is_listing = may_list && cx.views.too_little_for(&wanted).is_some();
         wanted.allowance = match cx.views.allowance(&wanted, held, pool, share, cx.out) {
             Ok(Some(allowance)) if may_list && !wanted.is_listing => {
                 allowance.min(extent.first_try_bytes(cx.config))
@@ -375,7 +384,7 @@ impl ViewCache {
     /// Whether a read that was told to wait for this view, and has no listing of it, need not even ask. Every job that ends wakes all
     /// such reads, and only one of them can have the next.
     pub fn has_nothing_for(&self, keys: &Keys, revision: Revision) -> bool {
-        !self.has_job_for(Priority::Client)
+        self.free_jobs(Priority::Client) == 0
             && !self.news.iter().any(|job| job.revision == revision && job.keys.covers(keys))
     }
 
@@ -383,9 +392,23 @@ impl ViewCache {
         self.news.clear();
     }
 
-    fn has_job_for(&self, priority: Priority) -> bool {
+    fn free_jobs(&self, priority: Priority) -> usize {
         let most = if priority == Priority::Page { MAX_PAGE_JOBS } else { MAX_JOBS };
-        self.running.iter().filter(|job| job.priority == priority).count() < most
+        most - self.running.iter().filter(|job| job.priority == priority).count()
+    }
+
+    fn free(&self) -> Free {
+        Free {
+            jobs: self.free_jobs(Priority::Client),
+            wide: self.running.iter().all(|job| !job.is_wide),
+            pool: self.running.iter().all(|job| job.allowance <= SMALL_BYTES),
+        }
+    }
+
+    /// Call it once all who were woken have asked. Returns whether they must be woken again.
+    pub fn forget_absent_askers(&mut self, now: Time) -> bool {
+        // Otherwise they may not have asked.
+        self.free_jobs(Priority::Client) > 0 && self.turns.forget_absent(now)
     }
 
     /// The largest allowance that this view has outgrown.
@@ -415,14 +438,11 @@ impl ViewCache {
             free_in_pool(cache).min(in_share - in_share % SHARE_STEP_BYTES)
         };
         let Some(too_little) = self.too_little_for(wanted) else {
-            return Ok(Some(free(self).max(SMALL_BYTES)));
+            return Ok(Some(if self.turns.is_pool_awaited() { 0 } else { free(self) }.max(SMALL_BYTES)));
         };
         let held: u64 = held.iter().map(pooled_bytes).sum();
         if too_little.saturating_add(held) >= pool {
             return Err(kv::Error::TooMuchChanged.into());
-        }
-        if self.running.iter().any(|job| job.allowance > SMALL_BYTES) {
-            return Ok(None);
         }
         if free(self) <= too_little {
             let is_idle =
@@ -449,6 +469,7 @@ impl ViewCache {
         if let Some(at) = self.running.iter().position(|job| *job == wanted) {
             self.news.push(self.running.remove(at));
         }
+        self.turns.expect_all(replica.now());
         match result {
             Ok(Some((view, weight))) => {
                 self.small.extend((small_bytes(&view) > 0).then(|| view.own_bytes_while_alive()));

@@ -28,6 +28,8 @@ mod renewal_tests;
 mod service;
 mod services;
 #[cfg(test)]
+mod tail_tests;
+#[cfg(test)]
 pub(crate) mod tests;
 mod transport;
 

@@ -344,8 +344,7 @@ async fn requests_in_the_node(
 async fn streams_locks_and_probes_stay_within_their_sources_room_and_renewals_have_a_reserve() {
     let (empty, keep_alive) = (framed(()), "/etcdserverpb.Lease/LeaseKeepAlive");
     for (path, body) in [
-        ("/caulk.v1.Log/Tail", &empty[..]),
-        ("/etcdserverpb.KV/RangeStream", &empty),
+        ("/etcdserverpb.KV/RangeStream", &empty[..]),
         ("/v3lockpb.Lock/Lock", &empty),
         ("/v3electionpb.Election/Campaign", &empty),
         ("/v3electionpb.Election/Observe", &empty),

@@ -42,7 +42,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Requests that may wait for the node at once. The node has tighter bounds for those that it has seen.
 const MAX_WAITING: usize = 32_768;
-/// The same for the requests of watch streams. They take turns, so a flood of them makes no step long.
+/// The same for the requests of watch streams and Tails. They take turns, so a flood of them makes no step long.
 const MAX_WATCH_REQUESTS: usize = 2048;
 /// An idle node steps every second or so. One that has been silent this long is stuck, in its disk or in its work.
 const STUCK_AFTER: Duration = Duration::from_secs(3);
@@ -255,7 +255,30 @@ impl Handle {
         credential: Credential,
         request: Request,
     ) -> impl Future<Output = Result<Reply, Error>> {
-        let (posted, mut has_told) = (self.post(origin, credential, request), false);
+        self.request_with(self.place_in_inbox(), origin, credential, request)
+    }
+
+    pub(crate) fn place_in_inbox(&self) -> Result<OwnedSemaphorePermit, Error> {
+        self.0.room.clone().try_acquire_owned().map_err(|_| Error::Overloaded)
+    }
+
+    /// The same for a stream's request that may wait in the node, as a Tail's does. Thousands may come at once, so they take turns.
+    pub(crate) async fn turn_of_a_stream(&self) -> Result<OwnedSemaphorePermit, Error> {
+        tokio::select! {
+            biased;
+            Ok(permit) = self.0.watch_room.clone().acquire_owned() => Ok(permit),
+            () = self.0.hung.notified() => Err(Error::TimedOut),
+        }
+    }
+
+    pub(crate) fn request_with(
+        &self,
+        permit: Result<OwnedSemaphorePermit, Error>,
+        origin: Origin,
+        credential: Credential,
+        request: Request,
+    ) -> impl Future<Output = Result<Reply, Error>> {
+        let (posted, mut has_told) = (self.post(permit, origin, credential, request), false);
         poll_fn(move |context| {
             let reply = match &posted {
                 Ok(reply) => {
@@ -275,6 +298,7 @@ impl Handle {
 
     fn post(
         &self,
+        permit: Result<OwnedSemaphorePermit, Error>,
         origin: Origin,
         credential: Credential,
         request: Request,
@@ -284,7 +308,7 @@ impl Handle {
         if self.is_stuck() || may_be_stale && self.0.published.lock().status.removed {
             return Err(Error::NoLeader);
         }
-        let permit = self.0.room.clone().try_acquire_owned().map_err(|_| Error::Overloaded)?;
+        let permit = permit?;
         let (reply_to, reply) = self.0.replies.open();
         self.0.inbox.post(Input::Request(reply.id, credential, origin, request, reply_to, permit));
         Ok(reply)

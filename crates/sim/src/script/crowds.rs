@@ -8,7 +8,7 @@ use crate::nodes::NodeSet;
 use bytes::Bytes;
 use caulk_consensus::Index;
 use caulk_node::kv::{Delete, Keys, Op, Put, Range, Revision, Txn};
-use caulk_node::{Reply, Request};
+use caulk_node::{Receipt, Reply, Request};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -34,6 +34,53 @@ impl Story {
             let names = records.iter().map(|(_, record)| name(record));
             Vec::from_iter(lost.map(|_| "(gap)".into()).into_iter().chain(names)).join(" ")
         })
+    }
+
+    /// So many `callers` follow the log `after` a record, and begin one by one while keys are put. Another `record` comes ten seconds later.
+    pub fn idle_tails(&mut self, args: &Args, nodes: NodeSet) -> Result {
+        let first = *args.get("after").and_then(|name| self.receipts.get(name)).ok_or("after what?")?;
+        let (callers, member) = (args.number("callers")?.ok_or("how many callers?")?, self.server(nodes)?);
+        let tail = |after: Receipt| Request::ReadLog {
+            from: Index(after.index.0 + 1),
+            after: Some(after),
+            limit: 100,
+            wait: true,
+        };
+        let (mut calls, mut records) = (Vec::new(), 0);
+        for round in 0..200 {
+            if round < callers {
+                calls.push(self.send(member, tail(first)));
+            }
+            if round == 160 {
+                self.append(args, nodes)?;
+            }
+            let value = signed(self.world.clients.next_id(), b"v");
+            self.call(member, linearizable(Op::Put(Put { key: "busy".into(), value, ..Put::default() })))?;
+            self.world.run_for(Duration::from_millis(60))?;
+            for call in &mut calls {
+                let (count, last) = match self.world.clients.answer(*call) {
+                    None => continue,
+                    Some(Ok(Reply::Records { records, last: Some(last), .. })) => (records.len(), *last),
+                    Some(other) => return Err(format!("a Tail got {other:?}").into()),
+                };
+                (records, *call) = (records + count, self.send(member, tail(last)));
+            }
+        }
+        Ok(format!("{callers} Tails have had {records} records"))
+    }
+
+    /// So many `callers` each put a key, after they have read the keys of `fill` and those of the callers. Nobody waits for the answers.
+    pub fn ranged_writes(&mut self, args: &Args, nodes: NodeSet) -> Result<()> {
+        let member = self.server(nodes)?;
+        for caller in 0..args.number("callers")?.ok_or("how many callers?")? {
+            let value = signed(self.world.clients.next_id(), b"v");
+            let put = Op::Put(Put { key: format!("z{}", caller % 7).into(), value, ..Put::default() });
+            let ranges = [filled_keys(), Keys { key: "z".into(), end: "zz".into() }];
+            let reads = ranges.map(|keys| Op::Range(Range { keys, ..Range::default() }));
+            let success = reads.into_iter().chain([put]).collect();
+            self.send(member, linearizable(Op::Txn(Txn { success, ..Txn::default() })));
+        }
+        Ok(())
     }
 
     /// So many `callers` each read another of the keys of `fill` at a `revision`. With `lists`, each does so in a transaction

@@ -89,6 +89,12 @@ impl Story {
             "resume-watch" => return self.resume_watch(args, nodes),
             "delete-range" => self.delete_range(args, nodes)?,
             "tails" => return self.tails(args, nodes),
+            "idle-tails" => return self.idle_tails(args, nodes),
+            "ranged-writes" => self.ranged_writes(args, nodes)?,
+            "rebuilt" => {
+                let status = world.status(args.node(everyone)?).ok_or("it does not run")?;
+                return Ok(format!("responses rebuilt: {}", status.counters.responses_rebuilt));
+            }
             "old-reads" => return self.old_reads(args, nodes),
             "watch" => self.watch(args, nodes)?,
             "watching" => return Ok(self.watching()),

@@ -17,14 +17,15 @@
 
 use super::super::forwarder::{ForwardRequest, WireReply};
 use super::super::history::{Committed, History};
+use super::super::view_turns::Asker;
 use super::super::views::{self, Extent, Found};
 use super::super::{Context, Finished};
-use super::kind::{Rebuild, Write};
+use super::kind::{Rebuild, Together, Write};
 use super::{Call, Calls, Stage};
 use crate::api::{Error, Request};
 use crate::job::Priority;
 use caulk_consensus::{Batch, EntryId, Index, LeaderId, Time};
-use caulk_kv::NotRebuilt;
+use caulk_kv::{NotRebuilt, Response};
 use caulk_storage::ReadError;
 use std::collections::BTreeMap;
 
@@ -49,6 +50,7 @@ pub(super) struct Searches {
     pub applied: LeaderId,
     /// The last leadership whose inherited entries were searched.
     looked_ahead: LeaderId,
+    is_reenacting: bool,
     /// A rebuild waits for a job to make a view.
     awaits_view: bool,
     /// The number of the last request to settle, and when the next may go.
@@ -63,6 +65,9 @@ pub(in crate::service) struct Searched {
     /// The search was of what this leadership has inherited, committed or not.
     ahead_to: Option<LeaderId>,
 }
+
+/// Calls that were tried together, and the responses that came of it.
+pub(in crate::service) struct Reenacted(Vec<(u64, Option<Response>)>);
 
 /// Whether a committed entry of `applied` shows that no later entry of `asked` can commit. A leader's term is above
 /// those of all the entries before its own. Disks may forget a term, so two leaders can have had the same.
@@ -229,7 +234,8 @@ impl Calls {
                     self.send_ahead(number, leader_id, cx);
                 }
             } else if let Some(committed) = found.remove(&number) {
-                call.write_mut().rebuild = Some(Box::new(Rebuild { committed, views: Vec::new() }));
+                call.write_mut().rebuild =
+                    Some(Box::new(Rebuild { committed, views: Vec::new(), together: Together::Untried }));
                 self.enter(number, Stage::Rebuilding, cx);
                 self.rebuild(number, cx);
             } else {
@@ -239,6 +245,52 @@ impl Calls {
                 }
                 cx.out.writes_resent += 1;
                 self.try_again(number, cx);
+            }
+        }
+        self.start_reenactment(cx);
+    }
+
+    pub(super) fn start_reenactment(&mut self, cx: &mut Context) {
+        if self.searches.is_reenacting {
+            return;
+        }
+        let awaited = self.calls.iter().filter_map(|(&number, call)| {
+            let rebuild = call.kind.write()?.rebuild.as_deref()?;
+            let revision = rebuild.committed.effects.revision();
+            (rebuild.together == Together::Awaited).then(|| (revision, (number, call.request.clone())))
+        });
+        let awaited = BTreeMap::from_iter(awaited);
+        let Some(state) = cx.applier.state().filter(|state| {
+            awaited.last_key_value().is_some_and(|(&newest, _)| newest <= state.store.revision())
+        }) else {
+            return;
+        };
+        let Some(history) = History::of(cx) else { return };
+        let (store, deletions) = (state.store.clone(), state.deletions.clone());
+        self.searches.is_reenacting = true;
+        cx.out.spawn("reenact", Priority::Client, move |_| {
+            let commands = awaited.iter().map(|(&revision, (_, request))| {
+                let Request::Kv { command, .. } = &**request else { unreachable!("only those read keys") };
+                (revision, command)
+            });
+            // Each then tries by itself, which also reports any damage.
+            let responses = history.reenact(&commands.collect(), &store, &deletions);
+            let responses = responses.unwrap_or_else(|_| vec![None; awaited.len()]);
+            Finished::Reenacted(Reenacted(
+                awaited.values().map(|&(number, _)| number).zip(responses).collect(),
+            ))
+        });
+    }
+
+    pub fn finish_reenactment(&mut self, Reenacted(responses): Reenacted, cx: &mut Context) {
+        (self.searches.is_reenacting, self.sweep_at) = (false, Time::ZERO);
+        for (number, response) in responses {
+            let Some(call) = self.calls.get_mut(&number) else { continue };
+            if let Some(response) = response {
+                cx.out.responses_rebuilt += 1;
+                self.finish(number, Ok(WireReply::Kv(response)), cx);
+            } else if let Some(rebuild) = &mut call.write_mut().rebuild {
+                (rebuild.together, call.stage_since) = (Together::Failed, cx.now);
             }
         }
     }
@@ -255,8 +307,11 @@ impl Calls {
     pub(super) fn rebuild(&mut self, number: u64, cx: &mut Context) {
         let call = self.calls.get_mut(&number).expect("the caller has just seen it");
         let rebuild = call.kind.write_mut().and_then(|write| write.rebuild.as_deref_mut());
-        let Rebuild { committed: Committed { receipt, effects }, views } =
+        let Rebuild { committed: Committed { receipt, effects }, views, together } =
             rebuild.expect("it was found in the log");
+        if *together == Together::Awaited {
+            return;
+        }
         let result = loop {
             let Request::Kv { command, .. } = &*call.request else { break Ok(WireReply::Appended(*receipt)) };
             let (keys, revision) = match effects.rebuild_response(command, views) {
@@ -269,7 +324,10 @@ impl Calls {
                 }
                 Err(NotRebuilt::Needs(keys, revision)) => (keys, revision),
             };
-            match views::find(&keys, revision, Extent::Whole, None, None, cx) {
+            if *together == Together::Untried && !keys.is_single() {
+                return *together = Together::Awaited;
+            }
+            match views::find(&keys, revision, (Asker::Rebuild, Extent::Whole), None, None, cx) {
                 Found::Ready(view) => views.push(view),
                 Found::Refused(_) => break Err(Error::OutcomeUnknown),
                 // Each try may fail other reads of old revisions too, so history that is gone is not tried for long.

@@ -8,12 +8,12 @@ use super::super::history::History;
 use super::super::state::State;
 use super::super::{Context, Finished};
 use super::effort::{Effort, ReadResult};
+use super::line::Line;
 use super::{Caller, Calls, Stage};
 use crate::api::Request;
 use crate::job::Priority;
 use caulk_kv::{Command, Credential, Deletions, HistoricalView, Keys, Revision, Rewind, Search, Store};
 use caulk_storage::ReadError;
-use std::collections::{BTreeMap, VecDeque};
 
 const MAX_JOBS: usize = 8;
 /// While the log has a bulky entry, at which they would wait for each other.
@@ -29,34 +29,9 @@ pub(in crate::service) struct LookedUp(Vec<(u64, ReadResult)>);
 
 #[derive(Default)]
 pub(super) struct Lookups {
-    /// The calls of each address, with how many keys each seeks. They are `Blocked`, unless they have since moved on.
-    lines: BTreeMap<Option<[u8; 16]>, VecDeque<(u64, usize)>>,
-    /// The addresses that have a line, in the order of their turns.
-    turns: VecDeque<Option<[u8; 16]>>,
-    waiting: usize,
+    /// Each call, with how many keys it seeks. They are `Blocked`, unless they have since moved on.
+    line: Line<(u64, usize)>,
     jobs: usize,
-}
-
-impl Lookups {
-    fn push(&mut self, address: Option<[u8; 16]>, call: u64, keys: usize) {
-        let line = self.lines.entry(address).or_default();
-        self.turns.extend(line.is_empty().then_some(address));
-        line.push_back((call, keys));
-        self.waiting += 1;
-    }
-
-    fn pop(&mut self) -> Option<(u64, usize)> {
-        let address = self.turns.pop_front()?;
-        let line = self.lines.get_mut(&address)?;
-        let next = line.pop_front();
-        if line.is_empty() {
-            self.lines.remove(&address);
-        } else {
-            self.turns.push_back(address);
-        }
-        self.waiting -= 1;
-        next
-    }
 }
 
 impl Calls {
@@ -69,21 +44,21 @@ impl Calls {
         if !is_fit || std::mem::replace(&mut call.read_mut().has_had_lookup, true) {
             return false;
         }
-        self.reads.lookups.push(call.address().map(|address| address.0), number, count.max(1));
+        self.reads.lookups.line.push(call.address(), (number, count.max(1)));
         self.enter(number, Stage::Blocked, cx);
         true
     }
 
     pub(super) fn start_lookups(&mut self, cx: &mut Context) {
         let most_jobs = if cx.has_bulky_entry() { MAX_BULKY_JOBS } else { MAX_JOBS };
-        while self.reads.lookups.waiting > 0 && self.reads.lookups.jobs < most_jobs {
+        while self.reads.lookups.line.len() > 0 && self.reads.lookups.jobs < most_jobs {
             let source = cx.visible_state().filter(|_| cx.applier.is_loaded()).zip(History::of(cx));
             // Few callers get a job each, so that their reads of the disk overlap.
-            let share = self.reads.lookups.waiting.div_ceil(most_jobs - self.reads.lookups.jobs);
+            let share = self.reads.lookups.line.len().div_ceil(most_jobs - self.reads.lookups.jobs);
             let (mut reads, mut keys) = (Vec::new(), 0);
             while reads.len() < share
                 && keys < MOST_KEYS
-                && let Some((number, count)) = self.reads.lookups.pop()
+                && let Some((number, count)) = self.reads.lookups.line.pop()
             {
                 let Some(call) = self.calls.get(&number).filter(|call| call.stage == Stage::Blocked) else {
                     continue;
@@ -165,12 +140,4 @@ impl Past {
             }
         })
     }
-}
-
-#[test]
-fn addresses_take_turns_and_each_keeps_its_order() {
-    let mut lookups = Lookups::default();
-    [1, 2, 3, 11, 12, 21].into_iter().for_each(|call| lookups.push(Some([call as u8 / 10; 16]), call, 1));
-    let order = Vec::from_iter(std::iter::from_fn(|| Some(lookups.pop()?.0)));
-    assert_eq!((order, lookups.waiting, lookups.lines.len()), (vec![1, 11, 21, 2, 12, 3], 0, 0));
 }

@@ -9,16 +9,19 @@ mod effort;
 mod in_doubt;
 mod kind;
 mod lateness;
+mod line;
 mod lookups;
 mod members;
 mod overruled;
 mod peer_answers;
+mod read_jobs;
 mod reads;
 mod tail_pages;
+mod tails;
 mod turns;
 
 pub(super) use effort::ReadResult;
-pub(super) use in_doubt::Searched;
+pub(super) use in_doubt::{Reenacted, Searched};
 pub(super) use lookups::LookedUp;
 
 use super::Context;
@@ -244,6 +247,7 @@ impl Calls {
             self.reads.tidy(&self.calls);
             self.ask_to_settle(cx);
             self.start_search(cx);
+            self.start_reenactment(cx);
         }
         for number in std::mem::take(&mut self.fresh) {
             if self.calls.get(&number).is_some_and(|call| call.stage == Stage::Held) {
@@ -296,6 +300,7 @@ impl Calls {
                 self.handle_lag(number, index, cx)
             }
             Stage::Blocked if call.is_superseded(cx) => drop(self.remove(number)),
+            Stage::Blocked if call.is_abandoned => self.finish(number, Err(Error::TimedOut), cx),
             Stage::Blocked => self.unblock(),
             Stage::MovingLeader(to) if self.leader.is_some_and(|(leader, _)| leader == to) => {
                 self.reply(number, Reply::LeaderMoved, cx);

@@ -13,16 +13,18 @@ use super::super::applier::Applier;
 use super::super::forwarder::{ForwardRequest, WireReply};
 use super::super::history::History;
 use super::super::state::State;
+use super::super::view_turns::Asker;
 use super::super::views::{self, Extent, Found};
 use super::super::{Context, Finished};
 use super::effort::{Effort, ReadResult};
 use super::kind::Read;
 use super::lookups::Lookups;
 use super::peer_answers::{PeerAnswers, large_size};
-use super::tail_pages::{Place, TailPage, TailPages};
+use super::read_jobs::{ReadJobs, Work};
+use super::tails::Tails;
 use super::turns::Turns;
 use super::{Call, Caller, Calls, Stage};
-use crate::api::{Error, Origin, Receipt, Reply, Request, Snapshot, Verdict};
+use crate::api::{Error, Origin, Reply, Request, Snapshot, Verdict};
 use crate::job::Priority;
 use crate::redo::RedoPage;
 use caulk_consensus::{Index, Time, Version};
@@ -30,16 +32,8 @@ use caulk_kv::{Absent, AuthQuery, Command, Cost, Meter};
 use caulk_storage::ReadError;
 use std::collections::{BTreeMap, VecDeque};
 
-const MAX_JOBS: usize = 8;
-/// How many of them may be for reads of [`Effort::Long`].
-const MAX_LONG_JOBS: usize = 2;
-/// How many may read the log while that has a bulky entry. They then wait for each other, each on a thread that others need.
-const MAX_BULKY_JOBS: usize = 2;
 /// Blocked reads are tried by [`Turns`] for so long, and then for as long in the order of arrival.
 const ORDER_LASTS_MS: u128 = 7;
-const STRETCHES_RETAINED: u64 = 4;
-/// After so much work in one step, further Tails wait for the next.
-const TAIL_VISITS_PER_STEP: usize = 65_536;
 
 /// The lists may name calls that have since moved on, so a call's own stage is what counts.
 #[derive(Default)]
@@ -65,26 +59,17 @@ pub(super) struct Reads {
     blocked: Vec<u64>,
     /// Something that blocked reads wait for may have happened.
     woken: bool,
-    /// The state's `last_record`, as the blocked reads last saw it.
-    last_record: Index,
-    /// The stretch of the log that the state is in, and when it came there. No tail waits on into the next stretch,
-    /// or the trim could pass its place.
-    stretch: (u64, Time),
     /// The state was too slow in reaching this entry. Until it has, reads go straight to the leader.
     lagging: Index,
     /// A new request for a read index, or a look at `applying`, is wanted without delay.
     due: bool,
-    jobs: usize,
-    /// The calls whose jobs are long ones.
-    long_jobs: Vec<u64>,
-    /// Those whose jobs read the log.
-    log_jobs: Vec<u64>,
+    jobs: ReadJobs,
     pub lookups: Lookups,
-    tail_pages: TailPages,
+    pub tails: Tails,
     turns: Turns,
     peer_answers: PeerAnswers,
     /// What reads have cost the node's own thread in this step.
-    step_visits: usize,
+    pub step_visits: usize,
 }
 
 impl Reads {
@@ -106,14 +91,11 @@ impl Reads {
         *self = Reads { last_seq: self.last_seq, void_seq: self.last_seq, ..Reads::default() };
     }
 
-    fn has_job_for(&self, effort: Effort) -> bool {
-        self.jobs < MAX_JOBS && (effort < Effort::Long || self.long_jobs.len() < MAX_LONG_JOBS)
-    }
-
     pub fn tidy(&mut self, calls: &BTreeMap<u64, Call>) {
         self.asking.retain(|(_, number)| {
             calls.get(number).is_some_and(|call| call.stage == Stage::AwaitingReadIndex)
         });
+        self.jobs.retain_waiting(|number| calls.contains_key(number));
     }
 }
 
@@ -282,22 +264,17 @@ impl Calls {
     }
 
     pub fn serve_reads(&mut self, cx: &mut Context) {
-        let (state, mut woken) = (cx.visible_state(), std::mem::take(&mut self.reads.woken));
+        let mut woken = std::mem::take(&mut self.reads.woken);
         while let Some((number, reply)) = self.reads.peer_answers.poll(cx.now) {
             if self.is_running(number) {
                 self.finish(number, Ok(reply), cx);
             }
         }
         woken |= self.reads.peer_answers.wakes(cx.now);
-        let stretch =
-            state.map_or(0, |state| state.at.end / (cx.config.retain_bytes / STRETCHES_RETAINED).max(1));
-        if stretch != self.reads.stretch.0 {
-            (self.reads.stretch, woken) = ((stretch, cx.now), true);
-        }
-        let last_record = state.map_or(Index(0), |state| state.last_record);
         self.reads.step_visits = 0;
         let mut numbers = std::mem::take(&mut self.reads.applying);
-        if std::mem::replace(&mut self.reads.last_record, last_record) != last_record || woken {
+        numbers.splice(..0, self.wake_tails(cx));
+        if woken {
             let mut blocked = std::mem::take(&mut self.reads.blocked);
             blocked.sort();
             if (cx.now.as_millis() / ORDER_LASTS_MS).is_multiple_of(2) {
@@ -306,28 +283,31 @@ impl Calls {
             }
             numbers.splice(..0, blocked);
         }
-        for number in numbers {
-            let Some(call) = self.calls.get(&number) else { continue };
-            let fit = |state: &&State| state.store.revision() >= call.read().shown;
-            match (call.stage, state.filter(fit)) {
-                (Stage::Applying(index), Some(state)) if state.at.index >= index => {
-                    self.serve(number, state, cx)
-                }
-                (Stage::Applying(_), _) => self.reads.applying.push(number),
-                (Stage::Blocked, Some(state)) if cx.applier.is_loaded() => self.serve(number, state, cx),
-                (Stage::Blocked, _) => self.try_again(number, cx),
-                _ => {}
-            }
+        while let Some(number) = self.reads.jobs.next(cx.has_bulky_entry()) {
+            self.try_read(number, cx);
         }
+        numbers.into_iter().for_each(|number| self.try_read(number, cx));
         cx.views.forget_news();
         self.start_lookups(cx);
+    }
+
+    fn try_read(&mut self, number: u64, cx: &mut Context) {
+        let Some(call) = self.calls.get(&number) else { return };
+        let fit = |state: &&State| state.store.revision() >= call.read().shown;
+        match (call.stage, cx.visible_state().filter(fit)) {
+            (Stage::Applying(index), Some(state)) if state.at.index >= index => self.serve(number, state, cx),
+            (Stage::Applying(_), _) => self.reads.applying.push(number),
+            (Stage::Blocked, Some(state)) if cx.applier.is_loaded() => self.serve(number, state, cx),
+            (Stage::Blocked, _) => self.try_again(number, cx),
+            _ => {}
+        }
     }
 
     fn serve(&mut self, number: u64, state: &State, cx: &mut Context) {
         let call = &self.calls[&number];
         let effort = call.read().effort;
         let for_peer = matches!(call.caller, Caller::Peer(_));
-        if effort > Effort::Inline && !self.reads.has_job_for(effort) || call.awaits_values(cx.applier) {
+        if call.awaits_values(cx.applier) {
             return self.block(number, cx);
         }
         if call.read().awaits_view.as_deref().is_some_and(|(keys, at)| cx.views.has_nothing_for(keys, *at)) {
@@ -359,12 +339,15 @@ impl Calls {
                 self.conclude(number, result, cx);
             }
             Request::Kv { ref command, .. } => {
+                let work = if effort == Effort::Long { Work::Long } else { Work::Short };
+                if !self.reads.jobs.has_one_for(work, false) {
+                    return self.await_job(number, work, cx);
+                }
                 let (command, store, views) =
                     (command.clone(), state.store.clone(), call.read().views.clone());
                 let credential = call.credential.clone();
                 let read = move || effort.read(&store, &credential, &command, &views, for_peer, &mut 0);
-                self.reads.long_jobs.extend((effort == Effort::Long).then_some(number));
-                self.start_job(number, read, cx);
+                self.start_job(number, work, read, cx);
             }
             Request::Snapshot => {
                 let (chunks, burden) =
@@ -407,20 +390,7 @@ impl Calls {
             Request::ReadLog { from, after, wait, .. }
                 if from > state.last_record.max(cx.replica.trim().index) =>
             {
-                let is_recent = call.arrived >= self.reads.stretch.1;
-                if wait && is_recent && cx.now < call.arrived + cx.config.request_timeout / 3 {
-                    return self.block(number, cx);
-                }
-                let next = from.max(Index(state.at.index.0 + 1));
-                let last = (next > from).then(|| Receipt::of(state.at, &cx.replica.eras(Some(&state.store))));
-                let records = Vec::new();
-                let page = Ok(WireReply::Records { records, next, last, more: false, lost: None });
-                match after.filter(|after| !after.is_of(state.at.into())) {
-                    None => self.finish(number, page, cx),
-                    after => {
-                        self.read_history(number, from, move |log| Ok(log.follows(after)?.and(page)), cx)
-                    }
-                }
+                self.read_at_end(number, (from, after), wait, state, cx)
             }
             Request::ReadLog { from, after, limit, wait: true }
                 if !for_peer && from > cx.replica.trim().index =>
@@ -457,31 +427,6 @@ impl Calls {
         }
     }
 
-    /// Of the Tails that stand at one place, one reads the log, and the others wait for its page.
-    fn tail(&mut self, number: u64, place: Place, limit: usize, state: &State, cx: &mut Context) {
-        let Reads { tail_pages: pages, step_visits: visits, .. } = &mut self.reads;
-        if *visits >= TAIL_VISITS_PER_STEP {
-            self.unblock();
-        } else if let Some(reply) =
-            pages.answer(place, limit, state.at.index, cx.config.io_unit_bytes, visits)
-        {
-            return self.finish(number, Ok(reply), cx);
-        } else if pages.reading.iter().all(|&(_, other)| other != place) {
-            let read = move |log: History| {
-                let mut passed = Vec::new();
-                let result = log.records(place.0, place.1, limit, |entry| passed.push(entry))?;
-                let page = result.as_ref().ok().and_then(|reply| TailPage::of(place, passed, reply));
-                Ok(match (result, page) {
-                    (Ok(reply), Some(page)) => ReadResult::Tailed(reply, page),
-                    (result, _) => ReadResult::Done(result),
-                })
-            };
-            self.start_log_job(number, place.0, read, cx);
-            return self.reads.tail_pages.reading.extend(self.is_running(number).then_some((number, place)));
-        }
-        self.block(number, cx);
-    }
-
     fn deny(&mut self, number: u64, error: Error, cx: &mut Context) {
         let call = self.calls.get_mut(&number).expect("it is being served");
         if call.is_serializable() {
@@ -492,7 +437,7 @@ impl Calls {
         }
     }
 
-    fn read_history(
+    pub(super) fn read_history(
         &mut self,
         number: u64,
         near: Index,
@@ -502,16 +447,15 @@ impl Calls {
         self.start_log_job(number, near, move |log| read(log).map(ReadResult::Done), cx)
     }
 
-    fn start_log_job(
+    pub(super) fn start_log_job(
         &mut self,
         number: u64,
         near: Index,
         read: impl FnOnce(History) -> Result<ReadResult, ReadError> + Send + 'static,
         cx: &mut Context,
     ) {
-        let is_bulky = cx.has_bulky_entry();
-        if !self.reads.has_job_for(Effort::Short) || is_bulky && self.reads.log_jobs.len() >= MAX_BULKY_JOBS {
-            return self.block(number, cx);
+        if !self.reads.jobs.has_one_for(Work::Log, cx.has_bulky_entry()) {
+            return self.await_job(number, Work::Log, cx);
         }
         let call = &self.calls[&number];
         if matches!((call.caller, &*call.request), (Caller::Peer(_), Request::ReadLog { .. }))
@@ -520,22 +464,30 @@ impl Calls {
             return self.await_links(number, cx);
         }
         let Some(history) = History::near(near, cx) else { return self.fail_here(number, cx) };
-        self.reads.log_jobs.push(number);
-        self.start_job(number, move || read(history).unwrap_or_else(ReadResult::Unreadable), cx);
+        self.start_job(number, Work::Log, move || read(history).unwrap_or_else(ReadResult::Unreadable), cx);
     }
 
-    fn start_job(&mut self, call: u64, read: impl FnOnce() -> ReadResult + Send + 'static, cx: &mut Context) {
+    fn await_job(&mut self, number: u64, work: Work, cx: &Context) {
+        self.reads.jobs.wait(number, self.calls[&number].address(), work);
+        self.enter(number, Stage::Blocked, cx);
+    }
+
+    fn start_job(
+        &mut self,
+        call: u64,
+        work: Work,
+        read: impl FnOnce() -> ReadResult + Send + 'static,
+        cx: &mut Context,
+    ) {
         self.reads.turns.note_served(self.calls[&call].address());
-        self.reads.jobs += 1;
+        self.reads.jobs.begin(call, work);
         self.enter(call, Stage::Running, cx);
         cx.out.spawn("read", Priority::Client, move |_| Finished::Read { call, result: read() });
     }
 
     pub fn finish_read(&mut self, number: u64, result: ReadResult, cx: &mut Context) {
-        self.reads.jobs -= 1;
-        self.reads.long_jobs.retain(|&other| other != number);
-        self.reads.log_jobs.retain(|&other| other != number);
-        self.reads.tail_pages.reading.retain(|&(other, _)| other != number);
+        self.reads.jobs.end(number);
+        self.reads.tails.pages.reading.retain(|&(other, _)| other != number);
         self.unblock();
         self.take_result(number, result, cx);
     }
@@ -550,12 +502,13 @@ impl Calls {
         }
     }
 
-    fn is_running(&self, number: u64) -> bool {
+    pub(super) fn is_running(&self, number: u64) -> bool {
         self.calls.get(&number).is_some_and(|call| call.stage == Stage::Running)
     }
 
-    fn answer(&mut self, number: u64, reply: WireReply, cx: &mut Context) {
+    pub(super) fn answer(&mut self, number: u64, reply: WireReply, cx: &mut Context) {
         let call = &self.calls[&number];
+        self.reads.tails.note_answer(&call.request, &reply);
         if matches!(call.caller, Caller::Peer(_))
             && let Some(bytes) = large_size(&reply)
         {
@@ -581,7 +534,7 @@ impl Calls {
         match result {
             ReadResult::Done(Ok(reply)) => self.answer(number, reply, cx),
             ReadResult::Tailed(reply, page) => {
-                self.reads.tail_pages.keep(page, cx.config.io_unit_bytes);
+                self.reads.tails.pages.keep(page, cx.config.io_unit_bytes);
                 self.answer(number, reply, cx)
             }
             ReadResult::Done(Err(error)) => self.finish(number, Err(error), cx),
@@ -603,7 +556,9 @@ impl Calls {
                 let call = &self.calls[&number];
                 let (extent, held) = (Extent::of(&call.request), &call.read().views);
                 let (jobs, is_page) = (cx.views.jobs(), held.iter().any(|view| view.lists(&keys, revision)));
-                let make = || views::make(&keys, revision, extent, Some(held), call.share.as_ref(), cx);
+                let make = || {
+                    views::make(&keys, revision, (Asker::Read, extent), Some(held), call.share.as_ref(), cx)
+                };
                 let found = at_hand.map_or_else(make, Found::Ready);
                 if cx.views.jobs() > jobs {
                     self.reads.turns.note_served(call.address());

@@ -1,4 +1,4 @@
-//! Has addresses take turns at whatever blocked reads wait for: a job, a view, or the links to the followers.
+//! Has addresses take turns at whatever blocked reads wait for: a view, or the links to the followers.
 //!
 //! In the order of arrival, one address's thousands of reads would all be ahead of another's one. But turns alone would
 //! starve an address of one thing while it gets plenty of another. So the two orders alternate, and each bounds a read's wait.

@@ -1,14 +1,16 @@
-//! Looks in the log for the entries of this process's own writes.
+//! Looks in the log for the entries of this process's own writes, and rebuilds their responses.
 
 use super::History;
 use crate::api::Receipt;
 use caulk_consensus::{Batch, EntryId};
-use caulk_kv::Effects;
+use caulk_kv::{Command, Deletions, Effects, Reenactment, Response, Revision, Rewind, Search, Store};
 use caulk_storage::{Entry, ReadError, entries};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The most log that is searched. It is about half a minute of the usual load, and a call waits for seconds at most.
 const IO_UNITS_SEARCHED: u64 = 256;
+/// Once the responses of one job show so many keys, the other writes are left to the next.
+const MOST_KEYS_SHOWN: usize = 1 << 19;
 
 /// The entry that a write became.
 pub(in crate::service) struct Committed {
@@ -45,6 +47,32 @@ impl History {
         numbers: &BTreeSet<u64>,
     ) -> Result<BTreeMap<u64, Committed>, ReadError> {
         self.find_among(batches.iter().flat_map(entries).map(Ok), process, numbers)
+    }
+
+    /// The responses to the first so many of these `writes`, each of which is given by its revision.
+    pub fn reenact(
+        &self,
+        writes: &BTreeMap<Revision, &Command>,
+        store: &Store,
+        deletions: &Deletions,
+    ) -> Result<Vec<Option<Response>>, ReadError> {
+        let Some(&first) = writes.keys().next() else { return Ok(Vec::new()) };
+        let mut past = Reenactment::of(writes.values().copied());
+        for keys in past.ranges() {
+            let search = Search::new(Rewind::new(store, &keys, Revision(first.0 - 1)), deletions, u64::MAX);
+            past.begin_with(&self.rewind(search, None, |_| {})?.ok_or(ReadError::Absent)?);
+        }
+        let (mut responses, mut shown, mut entries) = (Vec::new(), 0, self.revisions_from(first)?);
+        while responses.len() < writes.len() && shown < MOST_KEYS_SHOWN {
+            let (_, effects) = entries.next().ok_or(ReadError::Absent)??;
+            if let Some(command) = writes.get(&effects.revision()) {
+                let response = past.response(&effects, command);
+                shown += response.as_ref().map_or(0, Response::key_count);
+                responses.push(response);
+            }
+            past.pass(&effects);
+        }
+        Ok(responses)
     }
 
     fn find_among(

@@ -7,6 +7,7 @@
 use super::super::forwarder::{ForwardResponse, WireReply};
 use super::super::lost_revisions::announce_gap;
 use super::super::pacer::log_bytes;
+use super::super::view_turns::Asker;
 use super::super::views;
 use super::super::{Context, Finished};
 use super::huge::Huge;
@@ -202,5 +203,5 @@ impl Proposer {
 
 fn find_view(keys: &Keys, revision: Revision, work: &QueuedWrite, cx: &mut Context) -> views::Found {
     let share = cx.share_of(work.write.client);
-    views::find(keys, revision, views::Extent::Whole, Some(&work.views), share.as_ref(), cx)
+    views::find(keys, revision, (Asker::Write, views::Extent::Whole), Some(&work.views), share.as_ref(), cx)
 }

@@ -2,6 +2,8 @@
 //!
 //! An ordinary call takes its room before it is decoded, and keeps it to its end. A stream, a lock or a probe may last
 //! for any time and make any number of requests, so each of those takes room by itself.
+//!
+//! A Tail takes none. It waits for other clients to write, so how long it stays says nothing of the node's load.
 
 use super::Backend;
 use crate::Handle;
@@ -125,16 +127,20 @@ impl Backend {
                 },
                 _ => None,
             };
-            let _room = tokio::select! {
+            let is_tail = matches!(request, Request::ReadLog { wait: true, .. });
+            let as_tail = async { (account.enter_as_tail().await, handle.turn_of_a_stream().await) };
+            let (_room, inbox) = tokio::select! {
                 biased;
                 () = wanted.closed() => return,
-                Some(reserve) = account.enter_reserve(bytes), if is_urgent => (Some(reserve), None),
-                room = account.enter_node(bytes, timeout) => match room {
-                    Some(room) => (None, Some(room)),
+                (place, inbox) = as_tail, if is_tail => ((place, None), Some(inbox)),
+                Some(reserve) = account.enter_reserve(bytes), if is_urgent => ((Some(reserve), None), None),
+                room = account.enter_node(bytes, timeout), if !is_tail => match room {
+                    Some(room) => ((None, Some(room)), None),
                     None => return drop(caller.send(Err(Error::Overloaded))),
                 },
             };
-            let mut asked = pin!(handle.request_from(origin, credential, request));
+            let inbox = inbox.unwrap_or_else(|| handle.place_in_inbox());
+            let mut asked = pin!(handle.request_with(inbox, origin, credential, request));
             let result = tokio::select! {
                 result = &mut asked => result,
                 () = wanted.closed() => abandoned(asked).await,

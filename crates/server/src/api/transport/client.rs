@@ -4,7 +4,8 @@
 //! source from before it is encoded until its last byte has gone to the socket.
 //!
 //! Several programs may share a source, behind a proxy or on one machine. So a connection that reads its answers may
-//! go somewhat beyond its source's share, when another one that does not has used that up.
+//! go somewhat beyond its source's share, when another one that does not has used that up. A few paused ones can use up
+//! that too, so the streams of one that has read everything have a last resort, of which a paused one gets a single message.
 //!
 //! An answer that finds no room is dropped, for it would take memory while it waited. If it was a read's, the call waits for
 //! room of that size, and reads again.
@@ -205,8 +206,12 @@ impl Client {
     }
 
     pub(super) fn has_room(&self, resource: Resource, bytes: usize) -> bool {
-        let is_reading = self.unread_bytes.load(Relaxed) + bytes <= READING_BYTES;
-        self.account.has_room(resource, bytes) || (is_reading && self.account.may_overdraw(resource))
+        let unread = self.unread_bytes.load(Relaxed) + bytes;
+        self.account.has_room(resource, bytes)
+            || unread <= READING_BYTES && self.account.may_overdraw(resource)
+            || unread <= SMALL_BYTES
+                && resource == Resource::StreamedBytes
+                && self.account.has_last_resort(resource)
     }
 
     /// Those who wait go on one after another, each waking the next.
@@ -387,6 +392,25 @@ mod tests {
         assert!(reader.admit(1 << 20).is_ok());
         let more: Vec<_> = (0..100).map(hoard).collect();
         assert!(more[99].is_empty());
+    }
+
+    /// H1173.
+    #[test]
+    fn a_connection_that_has_read_everything_gets_events_beside_paused_ones_at_a_full_address() {
+        const POOL: Resource = Resource::StreamedBytes;
+        let reader = client();
+        let _full = [(Resource::Streams, 16_300), (Resource::LargeAnswerBytes, 100 << 20)]
+            .map(|(resource, amount)| reader.account.charge(resource, amount));
+        let pause = |_| {
+            let other = neighbour(&reader);
+            Vec::from_iter(std::iter::from_fn(|| {
+                other.has_room(POOL, 0).then(|| other.charge(POOL, 100 << 10))
+            }))
+        };
+        let _paused = Vec::from_iter((0..100).map(pause));
+        assert!(reader.has_room(POOL, 0));
+        let more = Vec::from_iter((0..100).map(pause));
+        assert!(more[99].is_empty(), "the last resort is bounded");
     }
 
     const PATIENCE: Duration = Duration::from_secs(2);

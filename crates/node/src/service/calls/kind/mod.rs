@@ -10,7 +10,7 @@ mod write;
 pub(super) use change::ChangeProgress;
 pub(super) use lease::{Attempt, Lease};
 pub(super) use read::Read;
-pub(super) use write::{Rebuild, Write};
+pub(super) use write::{Rebuild, Together, Write};
 
 use crate::api::Request;
 use std::sync::Arc;

@@ -1,6 +1,7 @@
 //! What a read keeps from one try to the next.
 
 use super::super::effort::Effort;
+use caulk_consensus::EntryId;
 use caulk_kv::{Absent, HistoricalView, Keys, Revision};
 
 #[derive(Default)]
@@ -14,6 +15,8 @@ pub(in crate::service::calls) struct Read {
     pub awaits: Option<Absent>,
     /// The view that it was last told to wait for.
     pub awaits_view: Option<Box<(Keys, Revision)>>,
+    /// It is a Tail that has waited, and no record came up to this entry.
+    pub no_record_to: Option<EntryId>,
     /// It has been in the line for lookups, and if it needs more, that takes a view.
     pub has_had_lookup: bool,
     /// The least that it is known to need.
@@ -35,6 +38,6 @@ impl Read {
 
     /// A forced recovery has replaced the history.
     pub fn forget_history(&mut self) {
-        (self.views, self.awaits, self.awaits_view, self.shown) = Default::default();
+        (self.views, self.awaits, self.awaits_view, self.no_record_to, self.shown) = Default::default();
     }
 }

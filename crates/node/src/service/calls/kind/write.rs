@@ -30,6 +30,15 @@ pub(in crate::service::calls) struct Write {
 pub(in crate::service::calls) struct Rebuild {
     pub committed: Committed,
     pub views: Vec<HistoricalView>,
+    pub together: Together,
+}
+
+/// Writes that read ranges are first tried together, in one job.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(in crate::service::calls) enum Together {
+    Untried,
+    Awaited,
+    Failed,
 }
 
 impl Default for Write {

@@ -1,6 +1,6 @@
 """Each read of the disk takes 1 ms. Four callers send transactions that count 50 keys at an old revision, and put a key.
 
-What happens: another address asks for the first page of a list at that revision, and times out.
+What happened: another address asked for the first page of a list at that revision, and timed out.
 What should: the addresses take turns.
 """
 
@@ -36,5 +36,6 @@ threading.Thread(target=transact, daemon=True).start()
 time.sleep(2)
 began, before = time.monotonic(), busy.ended
 page = c.call(1, "/v3/kv/range", {"key": b64("k"), "range_end": b64("l"), "limit": 20, "revision": OLD}, timeout=30)
-need("kvs" in page or busy.ended - before > 20, "transactions that are answered")
+# With turns it waits for a few of them, however slow the machine is.
+need("kvs" in page or busy.ended - before > 40, "transactions that are answered")
 judge("error" in page, f"{page.get('error', 'a page')} after {time.monotonic() - began:.1f} s, beside {busy.ended - before} transactions")
