@@ -34,6 +34,8 @@ revision at which that changed. When there are over 384, marks are joined under 
 
 One revision for each mark is not enough. The watched key may change while its watcher reconnects, which would hide the quiet time before. So marks whose changes all lie in the older half of the history move to a second list, and the next change makes a new one.
 
+Deletions are marked a second time, by themselves. Where they show none, a small range is judged exactly, by its keys' own revisions.
+
 Footprints are in every checkpoint, so they need version 5, and begin with a leader's first entry at that version. Where they cannot tell, [the watch ends as before](bugs/w2900-a-quiet-prefix-among-busy-ones-ends-at-a-kill.md).
 We had meant to delete the unasked message at a stop. But 0.4 promises that a clean restart ends no quiet watch, so it stays for the watches whose place is old and that footprints cannot vouch for. To send it only where the watch could not resume at that instant [was too narrow](bugs/w2901-a-clean-stop-judged-a-watch-too-narrowly.md).
 

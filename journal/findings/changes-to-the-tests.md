@@ -1327,6 +1327,10 @@ Five programs changed as they moved to `bug-tests/fixed`. Each still fails on th
 - W2713's demands both the refusal and the warning under `--allow-slow`, where either used to do.
 - W2738's waits for the full disk to be reported, in place of a fixed time.
 
+## Neighbours that blur a quiet prefix
+
+In `a_watch_outlasts_a_clean_stop_in_which_its_neighbours_become_more`, and in the expected failure of W2900, the neighbours are now deleted too. Puts alone no longer blur the prefix, so neither would have staged its case.
+
 ## Tails have places of their own
 
 `streams_locks_and_probes_stay_within_their_sources_room_and_renewals_have_a_reserve` demanded that Tails take their address's room, which was [H2733](../bugs/h2733-idle-tails-take-the-room-of-their-address.md).

@@ -5,7 +5,8 @@
 //!              and, after a forced recovery or a restore, or if more follows: history_began log_began
 //!              and, from version 2, if there is a gap or one is due: leaps_in_doubt count (after end)*
 //!              and, from version 5, if there has been a resumption: count (after last)* count (term nonce kept_to)*
-//!              and, from version 5, all of those and the footprints: since, and twice: count (stem is_prefix first last)*
+//!              and, from version 5, all of those and the footprints of all changes, and then of deletions.
+//!              Each has: since, and twice: count (stem is_prefix first last)*
 //! then         2 (lease ttl deadline fresh)*       in order of id; `fresh` is 0, or 1 + the margin
 //! then         3 (revision offset body)*            in order of key
 //! then         4 change*                           roles, users and tokens, as in `auth/change.rs`

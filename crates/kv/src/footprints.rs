@@ -5,9 +5,13 @@
 //!
 //! They have a bounded size, so a [`Mark`] may stand for all keys with some prefix. It then claims more changes than there were,
 //! and never fewer. They are a part of every checkpoint, so how marks are joined is a part of the format.
+//!
+//! Deletions are marked a second time, by themselves. Where there was none, the keys that exist tell exactly when they last changed.
 
 use crate::api::{Keys, Revision};
 use crate::codec::{Malformed, Sink, Source};
+use crate::record::Record;
+use crate::tree::Tree;
 use std::sync::Arc;
 
 /// Keys that begin with the same so many bytes are not told apart.
@@ -17,9 +21,17 @@ const MOST_MARKS: usize = 384;
 const MARKS_AFTER_THINNING: usize = 256;
 /// Keys are set apart if the branches on the way to them could be so many times as numerous, and still each have a mark.
 const SLACK: usize = 4;
+/// A larger range is judged by its marks alone.
+const MOST_KEYS_LOOKED_AT: usize = 1024;
 
 #[derive(Clone)]
 pub(crate) struct Footprints {
+    changes: Tracks,
+    deletions: Tracks,
+}
+
+#[derive(Clone)]
+struct Tracks {
     /// Every change above this revision is within a mark.
     since: Revision,
     /// In order of their stems. No two of one list stand for the same key.
@@ -122,11 +134,54 @@ fn thin(marks: &[Mark], room: usize, kept: &mut Vec<Mark>) {
 impl Footprints {
     /// For the changes that follow `revision`.
     pub fn after(revision: Revision) -> Footprints {
-        Footprints { since: revision, marks: Arc::default(), aged: Arc::default() }
+        Footprints { changes: Tracks::after(revision), deletions: Tracks::after(revision) }
     }
 
-    /// Must be shown the keys of every revision, in order.
-    pub fn note<'a>(&mut self, keys: impl Iterator<Item = &'a [u8]>, revision: Revision) {
+    /// Must be shown the changes of every revision, in order.
+    pub fn note<'a>(&mut self, changes: impl Iterator<Item = &'a Record> + Clone, revision: Revision) {
+        self.deletions.note(changes.clone().filter(|it| it.is_deletion()).map(Record::key), revision);
+        self.changes.note(changes.map(Record::key), revision);
+    }
+
+    /// The changes up to `old` have left the history, or soon will.
+    pub fn age(&mut self, old: Revision) {
+        self.changes.age(old);
+        self.deletions.age(old);
+    }
+
+    /// The first revision from `start` on at which one of `keys` may have changed. `present` has all keys as they are now.
+    pub fn first_change(&self, keys: &Keys, start: Revision, present: &Tree<Record>) -> Option<Revision> {
+        let marked = self.changes.first_change(keys, start)?;
+        if self.deletions.first_change(keys, start).is_some()
+            || keys.ranks(present).len() > MOST_KEYS_LOOKED_AT
+        {
+            return Some(marked);
+        }
+        let changed = keys.select(present).filter(|it| it.revision() >= start);
+        Some(changed.map(|it| it.header().created).min()?.max(marked))
+    }
+
+    /// Whether `keys` have not changed from `start` on, and that is likely to show even after they have.
+    pub fn vouch_for(&self, keys: &Keys, start: Revision) -> bool {
+        self.changes.first_change(keys, start).is_none() && self.changes.sets_apart(keys)
+    }
+
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        self.changes.encode(out);
+        self.deletions.encode(out);
+    }
+
+    pub fn decode(from: &mut Source) -> Result<Footprints, Malformed> {
+        Ok(Footprints { changes: Tracks::decode(from)?, deletions: Tracks::decode(from)? })
+    }
+}
+
+impl Tracks {
+    fn after(revision: Revision) -> Tracks {
+        Tracks { since: revision, marks: Arc::default(), aged: Arc::default() }
+    }
+
+    fn note<'a>(&mut self, keys: impl Iterator<Item = &'a [u8]>, revision: Revision) {
         let mut noted = None::<usize>;
         for key in keys {
             // The keys of a large deletion are in order, so most share their mark with the one before.
@@ -146,8 +201,7 @@ impl Footprints {
         }
     }
 
-    /// The changes up to `old` have left the history, or soon will.
-    pub fn age(&mut self, old: Revision) {
+    fn age(&mut self, old: Revision) {
         let aged = Arc::make_mut(&mut self.aged);
         aged.extend(Arc::make_mut(&mut self.marks).extract_if(.., |mark| mark.last <= old));
         aged.sort_by(|one, other| (one.stem(), !one.is_prefix).cmp(&(other.stem(), !other.is_prefix)));
@@ -155,8 +209,7 @@ impl Footprints {
         thin_if_full(aged);
     }
 
-    /// The first revision from `start` on at which one of `keys` may have changed.
-    pub fn first_change(&self, keys: &Keys, start: Revision) -> Option<Revision> {
+    fn first_change(&self, keys: &Keys, start: Revision) -> Option<Revision> {
         if start <= self.since {
             return Some(start);
         }
@@ -168,14 +221,14 @@ impl Footprints {
     }
 
     /// Whether `keys` are unlikely to share a mark with their neighbours soon, if those become more.
-    pub fn sets_apart(&self, keys: &Keys) -> bool {
+    fn sets_apart(&self, keys: &Keys) -> bool {
         let spares_both = |edge| {
             [&self.aged, &self.marks].iter().all(|marks| spares(marks, edge, MARKS_AFTER_THINNING / SLACK))
         };
         spares_both(&keys.key) && (keys.is_single() || spares_both(&keys.end))
     }
 
-    pub fn encode(&self, out: &mut Vec<u8>) {
+    fn encode(&self, out: &mut Vec<u8>) {
         out.signed(self.since.0);
         for marks in [&self.marks, &self.aged] {
             out.number(marks.len() as u64);
@@ -188,7 +241,7 @@ impl Footprints {
         }
     }
 
-    pub fn decode(from: &mut Source) -> Result<Footprints, Malformed> {
+    fn decode(from: &mut Source) -> Result<Tracks, Malformed> {
         let since = Revision(from.natural()?);
         let mut list = || {
             let mut marks = Vec::<Mark>::new();
@@ -204,7 +257,7 @@ impl Footprints {
             }
             Ok(Arc::new(marks))
         };
-        Ok(Footprints { since, marks: list()?, aged: list()? })
+        Ok(Tracks { since, marks: list()?, aged: list()? })
     }
 }
 
@@ -217,7 +270,7 @@ mod tests {
         Keys { key: Bytes::copy_from_slice(key), end: Bytes::copy_from_slice(end) }
     }
 
-    fn encoded(footprints: &Footprints) -> Vec<u8> {
+    fn encoded(footprints: &Tracks) -> Vec<u8> {
         let mut bytes = Vec::new();
         footprints.encode(&mut bytes);
         bytes
@@ -233,7 +286,7 @@ mod tests {
                 [&stem[..if rng.u8(..10) == 0 { 0 } else { stem.len() }], &rest].concat()
             };
             let (mut changes, mut proven) = (Vec::new(), 0);
-            let [mut footprints, mut copy] = [(); 2].map(|()| Footprints::after(Revision(1)));
+            let [mut footprints, mut copy] = [(); 2].map(|()| Tracks::after(Revision(1)));
             for revision in (2..3000).map(Revision) {
                 let changed = Vec::from_iter((0..rng.usize(1..4)).map(|_| key(&mut rng)));
                 let floor = (rng.u16(..300) == 0).then(|| Revision(revision.0 - rng.i64(..500)));
@@ -243,7 +296,7 @@ mod tests {
                 }
                 changes.extend(changed.into_iter().map(|key| (revision, key)));
                 if rng.u8(..50) == 0 {
-                    copy = Footprints::decode(&mut Source(&encoded(&copy))).unwrap();
+                    copy = Tracks::decode(&mut Source(&encoded(&copy))).unwrap();
                 }
                 let end = [Vec::new(), vec![0], key(&mut rng)][rng.usize(..3)].clone();
                 let (keys, start) = (keys(&key(&mut rng), &end), Revision(rng.i64(1..=revision.0)));
@@ -258,7 +311,7 @@ mod tests {
 
     #[test]
     fn many_keys_under_some_prefixes_do_not_blur_the_others() {
-        let (mut footprints, mut rng) = (Footprints::after(Revision(1)), fastrand::Rng::with_seed(1));
+        let (mut footprints, mut rng) = (Tracks::after(Revision(1)), fastrand::Rng::with_seed(1));
         let quiet = ["clusterroles", "configmaps", "podtemplates", "secrets", "serviceaccounts", "unused"];
         let busy = ["events", "endpoints", "leases", "pods", "services", "controllerrevisions"];
         for revision in 2..100_000 {

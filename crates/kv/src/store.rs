@@ -258,7 +258,7 @@ impl Store {
             keys.is_single() && self.keys.get(&keys.key).is_some_and(|it| it.revision() < start);
         let first_change = match &self.footprints {
             _ if is_unchanged => None,
-            Some(footprints) => footprints.first_change(keys, start),
+            Some(footprints) => footprints.first_change(keys, start, &self.keys),
             None => Some(start),
         };
         first_change.unwrap_or(Revision(self.revision.0 + 1))
@@ -269,11 +269,7 @@ impl Store {
     pub(crate) fn keeps_place(&self, keys: &Keys, start: Revision) -> bool {
         let start = start.max(Revision(self.history_began.0.max(1) + 1));
         let is_whole = self.trim_units.floor == self.history_began;
-        let is_known_quiet = || {
-            self.footprints
-                .as_ref()
-                .is_some_and(|it| it.first_change(keys, start).is_none() && it.sets_apart(keys))
-        };
+        let is_known_quiet = || self.footprints.as_ref().is_some_and(|it| it.vouch_for(keys, start));
         let is_served = start == self.first_event_from(start) || self.has_only_trimmed(start);
         is_served && (is_whole || start > self.middle_of_history() || is_known_quiet())
     }
@@ -343,7 +339,7 @@ impl Store {
             observe(Change { record: record.clone(), previous });
         }
         if let Some(footprints) = &mut self.footprints {
-            footprints.note(effects.changes.iter().map(|(record, _)| record.key()), effects.revision);
+            footprints.note(effects.changes.iter().map(|(record, _)| record), effects.revision);
         }
         self.conclude(effects);
         Ok(())

@@ -155,7 +155,9 @@ fn a_watch_outlasts_a_clean_stop_in_which_its_neighbours_become_more() {
     let (mut cluster, mut watchers) = (Cluster::new(), Watchers::new(1000));
     cluster.keep_footprints();
     let write = |cluster: &mut Cluster, jobs: std::ops::Range<u32>| {
-        jobs.filter(|&job| job != 500).for_each(|job| _ = cluster.op(put(&format!("jobs/{job}/"), "")))
+        for key in jobs.filter(|&job| job != 500).map(|job| format!("jobs/{job}/")) {
+            [put(&key, ""), delete(&key, "")].into_iter().for_each(|op| _ = cluster.op(op));
+        }
     };
     let watched = [keys("jobs/500/", "jobs/5000"), keys("quiet/", "quiet0")];
     watched.iter().for_each(|keys| _ = exchange(&cluster, &mut watchers, create(keys.clone(), 0, false)));
@@ -169,6 +171,32 @@ fn a_watch_outlasts_a_clean_stop_in_which_its_neighbours_become_more() {
     trim(&mut cluster);
     assert!(resume(&cluster, watched[0].clone(), 2).is_err(), "without that message it would have ended");
     assert_eq!(resume(&cluster, watched[1].clone(), 2), Ok(vec![]));
+}
+
+/// W2900.
+#[test]
+fn a_prefix_among_thousands_that_are_written_goes_on_if_and_only_if_it_has_missed_nothing() {
+    let mut cluster = Cluster::new();
+    cluster.keep_footprints();
+    (0..2000).for_each(|job| _ = cluster.op(put(&format!("jobs/{job}/state"), "")));
+    let start = cluster.follower.revision().0 + 1;
+    for op in [
+        put("jobs/501/state", ""),
+        put("jobs/502/new", ""),
+        put("jobs/503/brief", ""),
+        delete("jobs/503/brief", ""),
+    ] {
+        cluster.op(op).unwrap();
+    }
+    (0..2000)
+        .filter(|job| !(500..505).contains(job))
+        .for_each(|job| _ = cluster.op(put(&format!("jobs/{job}/state"), "")));
+    trim(&mut cluster);
+    cluster.follower = load(cluster.follower.chunks(64)).unwrap();
+    let last = cluster.op(put("jobs/504/new", "")).unwrap().revision.0;
+    let told = [500, 501, 502, 503, 504]
+        .map(|job| resume(&cluster, keys(&format!("jobs/{job}/"), &format!("jobs/{job}0")), start).ok());
+    assert_eq!(told, [Some(vec![]), None, None, None, Some(vec![last])]);
 }
 
 /// W2702.
