@@ -122,6 +122,15 @@ impl KeeperNode {
             && let Some(card) = SealedCard::open(joined.store.cluster(), sealed)
         {
             joined.keeper.handle_card(self.context.now(), caller, could_pose, card);
+            // The caller may be a leader that has joined since this process was given its flags. A new keeper has no members to
+            // check the card against, since its links came up while it was blank. So it asks now, as it would have then.
+            if joined.keeper.card().is_none() {
+                self.context
+                    .contacts
+                    .peers()
+                    .iter()
+                    .for_each(|peer| joined.keeper.handle_link(peer, Link::Up));
+            }
         }
     }
 
