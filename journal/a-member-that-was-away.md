@@ -61,7 +61,7 @@ One run each on a quiet machine of 32 cores, in seconds. *After* has all of that
   In one cluster with `--log-size 2GB --disk 100MB`, it is offered after 2.3 s where it took 4.9, and the votes take 6.2 s where they took 8.4. Those are single runs, and we have not gone back to five machines.
 - A low priority was not enough for the reading back of an old checkpoint. On a disk that only two nodes use, the budget believed in 200 to 400 MB/s, and that reading took half the disk from the backlog. It has to pause.
 - The quicker start filled a tight disk in `a_member_that_is_full_after_short_runs_gets_out_by_itself`. A member that caught up wrote seven checkpoints in 40 ms, and a failed sync then left so many holes that its metadata had no room to grow.
-  A follower that is behind now begins no checkpoint while its last is ageing. A disk that is filled to the last block by other means can still keep a node from saving much larger metadata, until somebody makes room.
+  A follower that is behind now begins no checkpoint while its last is ageing. A disk that is filled to the last block by other means could still keep a node from saving much larger metadata, which was [H3035](bugs/h3035-the-metadata-could-not-grow-on-a-full-disk.md).
 
 | Not chosen | Why |
 |---|---|

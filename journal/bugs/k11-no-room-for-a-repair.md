@@ -5,7 +5,7 @@
 **How it shows.** Three full disks return without two segments or more each, and the other two nodes have every write. No write is taken until a person makes
 room, as `caulk status` asks. Nothing is lost, and the repair then goes on by itself.
 
-So it is with any repair that needs more blocks than caulk holds: of a lost checkpoint, of a file that has its length but not its blocks, of metadata that has grown by over 2 KiB, or of blocks that [a snapshot shares](h117-a-full-copy-on-write-disk.md). A full disk also has no
+So it is with any repair that needs more blocks than caulk holds: of a lost checkpoint, of a file that has its length but not its blocks, of metadata that has outgrown [the reserve](h3035-the-metadata-could-not-grow-on-a-full-disk.md), or of blocks that [a snapshot shares](h117-a-full-copy-on-write-disk.md). A full disk also has no
 room to keep [metadata that cannot be read](h32-long-read-errors-in-some-files-count-as-damage.md) beside the new. Those cases have no test.
 Such a node [usually still tells its peers what it holds](h106-one-full-disk-keeps-four-waiting.md).
 

@@ -13,7 +13,7 @@ use crate::envelope::{self, Purpose};
 use crate::failure::{Failure, sync_file, sync_names};
 use crate::saved::Saved;
 use crate::scan::file_length;
-use crate::{ClusterId, Disk, File, Origin, subvolume};
+use crate::{ClusterId, Disk, File, Origin, reserve, subvolume};
 use caulk_consensus::{AckBound, DirectoryId, Metadata, Offset, Records, Version};
 use serde::{Deserialize, Serialize};
 use std::io;
@@ -433,11 +433,17 @@ impl Writer {
         // The file is half a block longer than it need be, so that the metadata can still grow when the disk is full.
         let (needed, block) = (envelope::unpadded_length(&self.content()), disk.block_bytes());
         let mut length = (needed + block / 2).next_multiple_of(block);
-        if let Err(failure) = file.write(0, &sealed(length)).map_err(Failure::Write) {
-            let fits = |&old: &u64| failure.is_disk_full() && (needed..length).contains(&old);
-            length = before.filter(fits).ok_or(failure)?;
-            file.write(0, &sealed(length))?;
-            file.set_len(length)?;
+        while let Err(failure) = file.write(0, &sealed(length)).map_err(Failure::Write) {
+            let growth = length.saturating_sub(before.unwrap_or(0));
+            if !failure.is_disk_full() || growth == 0 {
+                return Err(failure);
+            } else if let Some(old) = before.filter(|&old| needed <= old) {
+                // The failed write may have made the file longer.
+                file.set_len(old)?;
+                length = old;
+            } else if !reserve::give_up(disk, growth)? {
+                return Err(failure);
+            }
         }
         if before != Some(length) {
             file.set_len(length)?;

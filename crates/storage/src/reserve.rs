@@ -25,7 +25,18 @@ pub fn make(disk: &dyn Disk, segment_bytes: u64) -> Result<bool, Failure> {
     }
 }
 
-/// Whether some of it has been used, by a file system that needed room to overwrite a block.
+/// Frees so many of its `bytes`, and returns whether it had any left. No repair can begin, and no log be deleted, until the metadata is saved.
+pub fn give_up(disk: &dyn Disk, bytes: u64) -> Result<bool, Failure> {
+    let Some(length) = file_length(&disk.list()?, SEGMENT_RESERVE).filter(|&length| length > 0) else {
+        return Ok(false);
+    };
+    let file = disk.open(SEGMENT_RESERVE)?;
+    file.set_len(length.saturating_sub(bytes))?;
+    // Some file systems hand the blocks out again only once that is durable.
+    sync_file(&*file).map(|()| true)
+}
+
+/// Whether some of it has been used, by the metadata, or by a file system that needed room to overwrite a block.
 pub fn has_shrunk(files: &[(String, u64)], segment_bytes: u64) -> bool {
     file_length(files, SEGMENT_RESERVE).is_some_and(|length| length < segment_bytes)
 }

@@ -115,6 +115,10 @@ impl Story {
                 let capacity = Some(args.number("bytes")?.ok_or("how many bytes?")?);
                 world.steer(member, |faults| Faults { capacity, ..faults })
             }
+            "no-free-block" => {
+                let capacity = Some(world[member].host.disk.list()?.iter().map(|(_, bytes)| bytes).sum());
+                world.steer(member, |faults| Faults { capacity, ..faults })
+            }
             "slow-syncs" => {
                 world[member].host.state().sync_time = args.time("up-to")?.ok_or("up to how long?")?
             }
