@@ -77,6 +77,6 @@ The drill's time for `votes` is when a member first says `serving`. Here that is
 
 - **One of those two runs broke promise 6,** at about 2,100 writes a second: a member was not in service 60 s after the last round. The others ran at 900 to 1,400 and held. [Release 0.4 fails in the same way](findings/checking-0-4-from-outside.md#laggards-are-slow-under-a-tight-budget)
   at 2,700, and was not tried at this rate. The member had lost power, four others kept up, and so it was sent the log in order, not by the new rule. It got 5,400 entries in 30 s before it jumped. We think that the leader's reads were starved
-  by the budget of 4 MB/s, and that `chase.rs` was late because it judges only between two reads. Neither was confirmed, and no cure was tried.
+  by the budget of 4 MB/s, and that `chase.rs` was late because it judges only between two reads. The latter became [H3036](bugs/h3036-one-starved-read-kept-a-follower-behind.md).
 - One member of five that returns alone is still sent the log in order. That delays no write, but a checkpoint would often be less to move.
 - If a member without the state has the longest log, a failover takes two elections.

@@ -13,6 +13,8 @@ const TIMEOUTS: u32 = 5;
 #[derive(Clone, Debug, Default)]
 pub struct Chase {
     period: Option<Period>,
+    /// The read that is under way: since when it has yet to be counted, and its size.
+    read: Option<(Time, u64)>,
 }
 
 #[derive(Clone, Debug)]
@@ -21,31 +23,42 @@ struct Period {
     /// What had been sent then, and what was committed.
     sent: Offset,
     commit: Offset,
-    read_began_at: Time,
     /// How long its reads have taken.
     reading: Duration,
 }
 
+impl Period {
+    fn begin(sent: Offset, commit: Offset, now: Time) -> Period {
+        Period { began_at: now, sent, commit, reading: Duration::ZERO }
+    }
+}
+
 impl Chase {
-    pub fn begin_read(&mut self, sent: Offset, commit: Offset, now: Time) {
-        let new = Period { began_at: now, sent, commit, read_began_at: now, reading: Duration::ZERO };
-        self.period.get_or_insert(new).read_began_at = now;
+    pub fn begin_read(&mut self, bytes: u64, sent: Offset, commit: Offset, now: Time) {
+        self.period.get_or_insert(Period::begin(sent, commit, now));
+        self.read = Some((now, bytes));
     }
 
     pub fn end_read(&mut self, now: Time) {
-        if let Some(period) = &mut self.period {
-            period.reading += now.saturating_sub(period.read_began_at);
+        if let Some(((since, _), period)) = self.read.take().zip(self.period.as_mut()) {
+            period.reading += now.saturating_sub(since);
         }
     }
 
-    /// Between two reads: whether a period has just ended in which they brought less than one and a half times what the log grew
-    /// by. They must have taken most of it, since a jump does not help a follower whose own link or disk is too slow.
+    /// Whether a period has just ended in which the reads brought less than one and a half times what the log grew by. They must have
+    /// taken most of it, since a jump does not help a follower whose own link or disk is too slow. One read can wait for the budget for
+    /// longer than that, and so is judged as if it had just ended.
     #[must_use]
     pub fn poll_is_lost(&mut self, sent: Offset, commit: Offset, now: Time, config: &Config) -> bool {
         let ended = self.period.take_if(|period| period.began_at + config.election_timeout * TIMEOUTS <= now);
-        ended.is_some_and(|period| {
-            let (read, grown) = (sent.saturating_sub(period.sent), commit.saturating_sub(period.commit));
-            read * 2 < grown * 3 && period.reading * 4 > (now - period.began_at) * 3
-        })
+        let Some(mut period) = ended else { return false };
+        let mut read = sent.saturating_sub(period.sent);
+        if let Some((since, bytes)) = &mut self.read {
+            period.reading += now.saturating_sub(std::mem::replace(since, now));
+            read += std::mem::take(bytes);
+            self.period = Some(Period::begin(sent, commit, now));
+        }
+        let grown = commit.saturating_sub(period.commit);
+        read * 2 < grown * 3 && period.reading * 4 > (now - period.began_at) * 3
     }
 }
