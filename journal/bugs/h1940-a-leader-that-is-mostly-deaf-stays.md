@@ -14,6 +14,6 @@ Real links are TCP, which sends a lost packet again, so there the same fault sho
 **Lead.** The receiver already drops a batch that it has seen. So a follower could send a batch again once it has gone unanswered for an election timeout. That must not double the traffic of an overloaded leader.
 
 **In the simulator,** `--climate unruly` counts a seed under this bug if no write was answered in 30 s, while there was no election, and the leader has committed in the last 15 s, and is by turns deaf to every healthy
-member that hears it, for longer than it is not. We did not build the lead, since over TCP it would only ever repeat what has arrived.
+member that hears it, for longer than it is not. That fault is then ended, and a write must follow within 15 s. We did not build the lead, since over TCP it would only ever repeat what has arrived.
 
 **Test,** expected to fail: [`h1940_a_leader_that_is_mostly_deaf_stays`](../../crates/sim/open-bugs/h1940_a_leader_that_is_mostly_deaf_stays). It shows at about one seed in 25, since the leader is usually replaced. So the test tries seeds until one fails.

@@ -34,7 +34,7 @@ After the rack's 10 s, two members campaigned within 150 ms of each other, and s
 In `unruly` seed 6103000003 of a1487ebf, a rack's three had two disks with syncs of up to 200 ms, and their leader woke for 30 ms every 9 s. They waited twice for the rack's 10 s in vain,
 and the election then took the rest. The same story passes on quick disks.
 
-**In the simulator,** `--climate unruly` counts a seed under this bug if a healthy voter has the slowest disk that it draws, and a write that waits for an election takes 30 to 60 s. The faults go on meanwhile, so a cluster that hangs still fails.
+**In the simulator,** `--climate unruly` counts a seed under this bug if a healthy voter has the slowest disk that it draws, and a write that waits for an election takes 30 to 60 s. It does not if the new leader has by then committed for as long as a call may take. The faults go on meanwhile, so a cluster that hangs still fails.
 
 **Lead.** Fewer syncs in a row for a save, or replies that need not wait for the save that drops an old roster. Both bear on what a power cut can tear.
 

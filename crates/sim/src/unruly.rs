@@ -78,8 +78,12 @@ struct Probes {
     mostly_deaf: NodeSet,
     /// Promise 5's time has run out.
     is_late: bool,
+    /// The open bug that explains that. It is looked for once in each wait.
+    open_bug: Option<OpenBug>,
     /// The newest commit, and when it was first seen.
     commit: (Index, Duration),
+    /// Its term, and when that first had a commit.
+    committing: (u32, Duration),
     /// The newest term of any healthy member, when a probe was last acknowledged.
     served_in: u32,
 }
@@ -95,7 +99,9 @@ impl Probes {
             slowest: NodeSet::default(),
             mostly_deaf: NodeSet::default(),
             is_late: false,
+            open_bug: None,
             commit: (Index(0), now),
+            committing: (0, now),
             served_in: 0,
         }
     }
@@ -212,6 +218,13 @@ impl World {
         while self.now < end || probes.is_late {
             self.follow_habits(unruly, habits)?;
             self.demand_writes(probes)?;
+            // If the leader's deafness is what holds the writes up, its end must let them through.
+            if probes.open_bug == Some(OpenBug::H1940) {
+                for habit in habits.iter_mut().filter(|habit| habit.is_mostly_deaf_to(probes.healthy)) {
+                    (habit.is_on, habit.turns_at) = (false, Duration::MAX);
+                }
+                probes.mostly_deaf = NodeSet::default();
+            }
             let next = habits.iter().map(|habit| habit.turns_at).fold(probes.next_at, Duration::min);
             self.run_for(next.saturating_sub(self.now))?;
         }
@@ -373,29 +386,39 @@ impl World {
 
     /// Counts the bug by which a write is late, if it is a known one. Returns how long the probes may have `waited`.
     fn allow_for_open_bugs(&mut self, probes: &mut Probes, waited: Duration) -> Duration {
-        let commit = self.oracle.newest_commit().index;
-        if commit > probes.commit.0 {
-            probes.commit = (commit, self.now);
+        let commit = self.oracle.newest_commit();
+        if commit.index > probes.commit.0 {
+            probes.commit = (commit.index, self.now);
         }
-        probes.is_late = waited > RESUME_WITHIN;
-        if !probes.is_late || !probes.counts_open_bugs {
-            return RESUME_WITHIN;
+        if commit.leader_id.term.0 != probes.committing.0 {
+            probes.committing = (commit.leader_id.term.0, self.now);
         }
-        let has_elected = self.newest_term(probes.healthy) > probes.served_in;
-        let is_leader_deaf = self.leader().is_some_and(|it| probes.mostly_deaf.contains(it));
-        let commits = self.now < probes.commit.1 + RESUME_WITHIN / 2;
-        let (bug, limit) = if commits && !has_elected && is_leader_deaf {
-            // It lasts for as long as the links are bad, so the time begins again.
-            (probes.served_at, probes.is_late) = (self.now, false);
-            (OpenBug::H1940, waited)
-        } else if has_elected && !probes.slowest.is_empty() {
-            (OpenBug::H647, RESUME_WITHIN * 2)
-        } else {
-            return RESUME_WITHIN;
-        };
-        if self.open_bugs.insert(bug) {
+        let was_late = std::mem::replace(&mut probes.is_late, waited > RESUME_WITHIN);
+        if probes.is_late != was_late {
+            probes.open_bug =
+                self.recognise_open_bug(probes).filter(|_| !was_late && probes.counts_open_bugs);
+        }
+        if let Some(bug) = probes.open_bug.filter(|&bug| self.open_bugs.insert(bug)) {
             note!(self, Story, "== {}", bug.text());
         }
-        limit
+        match probes.open_bug {
+            Some(OpenBug::H1940) => RESUME_WITHIN * 3 / 2,
+            Some(OpenBug::H647) => RESUME_WITHIN * 2,
+            _ => RESUME_WITHIN,
+        }
+    }
+
+    fn recognise_open_bug(&self, probes: &Probes) -> Option<OpenBug> {
+        let term = self.newest_term(probes.healthy);
+        if term > probes.served_in {
+            // A leader that has committed for as long as a call may take has had its election.
+            let config = &self.setup.config;
+            let longest_call = config.request_timeout + config.fsync_window * 2;
+            let is_settled = probes.committing.0 == term && probes.committing.1 + longest_call <= self.now;
+            (!is_settled && !probes.slowest.is_empty()).then_some(OpenBug::H647)
+        } else {
+            let is_leader_deaf = self.leader().is_some_and(|it| probes.mostly_deaf.contains(it));
+            (is_leader_deaf && self.now < probes.commit.1 + RESUME_WITHIN / 2).then_some(OpenBug::H1940)
+        }
     }
 }

@@ -90,6 +90,9 @@ impl World {
         if self.useful_keepers().is_empty() || round + beat > config.fsync_window / 2 {
             return Ok(());
         }
+        // R16: an ordinary keeper does not stand in without the power-safe one, so writes must only go on.
+        let safe = self.running_keepers().filter(|it| self.status(it).is_some_and(|it| it.power_safe));
+        let must_age = !safe.is_empty() && safe.except(self.useful_keepers()) == safe;
         let (limit, election) = (config.fsync_window * 3 / 4, config.election_timeout * 3);
         let few = self.rng.subset(self.setup.everyone(), self.setup.majority());
         let (gives_warning, opening) = (self.rng.bool(), GATES_OPEN_AFTER + config.fsync_window);
@@ -103,6 +106,11 @@ impl World {
         for member in self.setup.everyone().except(few).iter() {
             let kill = self.draw_kill();
             self.kill(member, kill)?;
+        }
+        if must_age {
+            self.must_resume(few, "a bare majority with no keeper that may stand in")?;
+            self.everyone_resumes()?;
+            return self.everything_is_repaired();
         }
         let awaits_gates = !gives_warning && !are_safe;
         if awaits_gates {

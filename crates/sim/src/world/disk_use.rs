@@ -6,7 +6,7 @@
 use super::World;
 use crate::nodes::NodeId;
 use crate::outcome::{Check, require};
-use caulk_consensus::Offset;
+use caulk_consensus::{LeaderId, Offset};
 use caulk_storage::Disk;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -19,7 +19,8 @@ pub struct DiskUse {
     /// The keys and values. This and the next are the most so far, since a member that is down keeps what it had.
     state_bytes: u64,
     log_bytes_per_second: u64,
-    /// Where the commits have lately ended.
+    era: LeaderId,
+    /// Where its commits have lately ended.
     commits: VecDeque<(Duration, Offset)>,
     /// For each member that is too large: where its log ends, and for how long that has moved since.
     too_large: BTreeMap<NodeId, (Offset, Duration)>,
@@ -27,8 +28,8 @@ pub struct DiskUse {
 
 impl Default for DiskUse {
     fn default() -> DiskUse {
-        let (commits, too_large) = Default::default();
-        DiskUse { grace: Some(GRACE), state_bytes: 0, log_bytes_per_second: 0, commits, too_large }
+        let (era, commits, too_large) = Default::default();
+        DiskUse { grace: Some(GRACE), state_bytes: 0, log_bytes_per_second: 0, era, commits, too_large }
     }
 }
 
@@ -44,21 +45,25 @@ impl World {
     }
 
     pub(super) fn check_disk_use(&mut self) -> Check {
-        // After a forced recovery the oracle follows no commits, so the leader's log stands in for them.
-        let leader = self.eras.as_ref().and_then(|_| self[self.leader()?].process.as_ref());
-        let leaders_end = leader.map(|process| process.node.end().end);
+        let (era, commit) = match &self.eras {
+            None => (LeaderId::default(), self.oracle.newest_commit()),
+            Some(eras) if eras.revisions_alone.is_none() => eras.judged,
+            // Histories have parted, and nothing follows their commits.
+            Some(_) => return Ok(()),
+        };
         let (now, config, seen) = (self.now, &self.setup.config, &mut self.disk_use);
         let pause = config.election_timeout / 2;
         let is_due = seen.commits.back().is_none_or(|&(at, _)| at + pause <= now);
         let Some(grace) = seen.grace.filter(|_| is_due) else { return Ok(()) };
         // The checkpoints of so long are ageing at once, so a burst of that length counts as the busiest rate.
         let span = config.fsync_window + config.election_timeout;
-        let newest = self.oracle.newest_commit().end;
-        let commit = leaders_end.or(seen.commits.back().filter(|_| self.eras.is_some()).map(|it| it.1));
-        let commit = commit.unwrap_or(newest);
+        // What a forced recovery keeps beyond the last commit was not written just now.
+        if std::mem::replace(&mut seen.era, era) != era {
+            seen.commits.clear();
+        }
         while seen.commits.pop_front_if(|(at, _)| *at + span < now).is_some() {}
-        seen.commits.push_back((now, commit));
-        let rate = commit.saturating_sub(seen.commits[0].1) as f64 / span.as_secs_f64();
+        seen.commits.push_back((now, commit.end));
+        let rate = commit.end.saturating_sub(seen.commits[0].1) as f64 / span.as_secs_f64();
         seen.log_bytes_per_second = seen.log_bytes_per_second.max(rate as u64);
         for member in self.setup.everyone().iter() {
             let Some(process) = &self[member].process else { continue };
