@@ -128,31 +128,17 @@ Both fail at e3709ef8 and at 5d6fa5e9. Neither has a script.
   The leader kept recording trios with those two, and none with the three healthy voters.
 - **Ragged 9300404004,** with `--keepers power-safe`, rightly stopped after a blackout of three voters. Half a minute later its report named an earlier entry, which no disk held and which had never been committed. The oracle calls that needless.
 
-## A node said that it served one step before it had synced a repair
-
-It came once in about 5,000 seeds while 0.5 was being written, as `serves, and has not repaired`. It has no script, and lost no write. A trim removed the node's last hole while the repair of another was still on
-its way to the disk. The service learns of a trim after the step's writes, so the node said `serving` one step early. By reading, a vote still waits for the write. The lead is to sync a change of standing at the end of the step too.
-
 ## A recovering learner outgrew the stated disk
 
 While 0.5 was being written, `--climate rack --first-seed 69000126 --seeds 1` ended with "n6's files take up 1090048 bytes, where 478198 are stated". That node was a learner that was still recovering.
 The seed has no blackout. Nobody has traced it, so the fault may be the product's or the stated size's. It has no script, and seeds are drawn anew as the code changes.
 
-## Members that would vote if asked are never asked
-
-A test of [jumps](../members-that-kept-their-power.md) on real processes found this twice in two runs, with `--recovery-budget 100KB`. Two proven members have jumped, a third is recovering, and the two with the state die. One of those returns after a power loss.
-It waits for a serving witness. The two that have jumped serve only if a candidate asks, or after 5 s without a leader while their repair gets on, and neither happens. No write was taken for 35 s, until the fifth returned.
-With a budget of 1 MB, writes resumed after 20 s. Nothing was lost, the members were not healthy by their own word, and 0.4 was not tried. It has no script. The lead is to drop the condition on the repair for a member that would vote if asked.
-
-The same test saw a start report entries as "damaged or missing" after a plain kill just after a jump, in 5 of 26 rounds. That was not traced.
-
 ## Four new seeds after the work on speed
 
-At 1a98dae7, under `--after-blackout report`, 1,566 seeds of `usual`, 2,263 of `rack` and 2,537 of `harsh` had four failures. None is a lost write or a wrong answer, and none has a script. Seeds go another way
+At 1a98dae7, under `--after-blackout report`, 1,566 seeds of `usual`, 2,263 of `rack` and 2,537 of `harsh` had four failures. One was [W3030](w3030-a-member-served-one-step-before-its-repair-was-synced.md), and two were
+[the simulator's fault](../findings/changes-to-the-tests.md#an-ordinary-keeper-beside-a-misplaced-backstop). The last is no lost write or wrong answer, and has no script. Seeds go another way
 with each change, so we do not know which are new. At 5fc2b447, 841 seeds of `harsh` had one needless refusal (932000446), of another kind.
 
 | Seed | What it shows |
 |---|---|
-| Usual 912000360 | `serves, and has not repaired`, just as a trim removes the last other hole. It looks like [the case above](#a-node-said-that-it-served-one-step-before-it-had-synced-a-repair) |
-| Usual 912000185, harsh 932000674 | Two voters stop a second or two after an election that followed a blackout, and the three that are left are not quick with their keepers. Not traced |
 | Harsh 932000938 | Two voters run on other directories, and the cluster reports that. That was [the oracle's fault](../findings/changes-to-the-tests.md#the-excuses-under-the-default) |

@@ -1391,3 +1391,27 @@ Without their fixes that outcome never comes.
 | The programs of H2730 and H1146 are deleted | Both depend on timing. That script and a unit test take their places. With patient clients, H1146's ended 329 leases before its fix, and none after |
 | `a_lease_outlasts_the_wait_of_its_renewal` no longer demands that a lease ends within 30 s while renewals wait | That limit was the rest of W2020. **Looser** for a dead holder, whose lease must now end within 11 s of the last word. Stricter for a live one, whose renewal may wait for a minute |
 | Seeds with the smallest I/O unit give a preface to any deletion of three keys | So that faults meet prefaces. The oracle demands each whole preface within its entry's trim unit |
+
+## An ordinary keeper beside a misplaced backstop
+
+`usual` seed 912000185 and `harsh` seed 932000674 at 1a98dae7 failed the demand that a bare majority is quick with keepers. In both, the only power-safe keeper shared a rack with a majority, and so could not stand in.
+By R16 the ordinary one then does not either, or a blackout would need a person in spite of the backstop. **The demand contradicted that rule, so in that layout it now asks only that writes go on.** Every other layout must be quick as before.
+`backstops/an_ordinary_keeper_does_not_stand_in_beside_a_misplaced_backstop` shows what the rule is for. The blackouts in those seeds had nothing to do with it.
+
+## What a member may lack when it serves
+
+The check "serves, and has not repaired" looked only at entries that a member's status had listed as damage. A proven member that has jumped lists none, so most jumps went unchecked. **The oracle now also notes the holes of a member that is repairing
+and lists none.** Each must be filled when it serves, or be a commit that its disk has never held.
+
+**One case is looser.** A new directory must have a checkpoint for whatever it lacks when it first serves. In `usual` seed 912003244 a directory had been refilled as a learner, and so had had the state and all the log. It then lost power,
+skipped later commits like any other member, and voted. R9 allows that, and its old directory had never held those entries. So a directory now counts as new only until it has once lacked nothing.
+
+## Open bugs in `unruly`
+
+Under a mostly deaf leader, promise 5's time began again without limit. Now that fault is ended once H1940 is recognised, and a write must follow within 15 s. H647 is no longer recognised if the new leader has committed for as long as a call may take.
+Each is looked for once, when the 30 s run out. Both checks are stricter.
+
+## The stated disk after a forced recovery
+
+The rate of writes was taken from the end of the leader's log, so an era that began further on counted as a burst, and raised the stated size for the rest of the run. It is now taken from the commits of one era at a time.
+Once histories have parted with no forced recovery, only revisions are judged, and this check ends like the others.

@@ -10,7 +10,7 @@ use crate::log::{Caller, RecoverError, RecoverReply, RecoverStep, Replica, Seale
 use crate::service::Service;
 use crate::status::{Headline, LeaseKeeping, Status};
 use bytes::Bytes;
-use caulk_consensus::{Configuration, EntryId, Introduction, LeaderId, Link, Member, Tail, Time};
+use caulk_consensus::{Configuration, EntryId, EntryRange, Introduction, LeaderId, Link, Member, Tail, Time};
 use caulk_kv::{Credential, Store, WatchRequest};
 use caulk_storage::Refusal;
 use std::sync::Arc;
@@ -279,6 +279,10 @@ impl Node {
                 replica.step();
                 hand_over_withheld(replica, service);
                 service.step(replica);
+                if replica.sync_standing() {
+                    hand_over_withheld(replica, service);
+                }
+                assert!(!replica.has_unsynced_standing(), "a status would say more than the disk holds");
             }
             Kind::Keeper(keeper) => keeper.step(),
         }
@@ -336,6 +340,14 @@ impl Node {
         match &self.0 {
             Kind::Full(replica, _) => replica.end(),
             Kind::Keeper(keeper) => keeper.keeper().map(|it| it.state().end).unwrap_or_default(),
+        }
+    }
+
+    /// The entries that it knows it lacks, for a checker. A status does not list those that are only skipped.
+    pub fn holes(&self) -> Vec<EntryRange> {
+        match &self.0 {
+            Kind::Full(replica, _) => replica.holes(),
+            Kind::Keeper(_) => Vec::new(),
         }
     }
 

@@ -128,12 +128,14 @@ impl Process {
         }
         self.due = node.deadline();
         let before = std::mem::replace(&mut self.status, node.status());
+        let is_unlisted = self.status.state == State::Repairing && self.status.damage.is_empty();
         let observed = Observation {
             before,
             era,
             commit,
             end: node.end(),
             trim: node.trim(),
+            unlisted: if is_unlisted { node.holes() } else { Vec::new() },
             messages,
             synced,
             sync_failed: false,

@@ -44,6 +44,12 @@ impl Log {
         near.any(|hole| self.skipped.covers(&hole.span()) && hole.last.end <= end)
     }
 
+    /// Whether this disk has never held any of `hole` that the chain still has. That is no news of a bad disk.
+    pub fn has_only_skipped(&self, hole: &EntryRange) -> bool {
+        let start = hole.after.end.max(self.chain.start().end);
+        start < hole.last.end && self.skipped.covers(&(start..hole.last.end))
+    }
+
     fn first_lost(&self) -> Option<Offset> {
         self.holes.lost.iter().next().map(|span| span.start)
     }

@@ -291,8 +291,7 @@ impl Log {
     pub(crate) fn is_optional(&self, at: EntryId) -> bool {
         let is_reached =
             |base: EntryId| base.end < at.end && self.holes().touching(base.end..at.end).next().is_none();
-        self.skipped.checkpoints_after.is_some_and(|had| had < at.end)
-            && self.rebuild_from.is_some_and(is_reached)
+        self.skipped.is_fetching_checkpoint(at.end) && self.rebuild_from.is_some_and(is_reached)
     }
 
     /// Any checkpoint beyond those that it has will only be on its way.

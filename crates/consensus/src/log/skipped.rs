@@ -28,6 +28,11 @@ impl Skipped {
         self.spans.covers(span)
     }
 
+    /// Whether the disk has never had a whole checkpoint that ends `at` this place or later.
+    pub fn is_fetching_checkpoint(&self, at: Offset) -> bool {
+        self.checkpoints_after.is_some_and(|had| had < at)
+    }
+
     /// Where the first place from `start` on lies that is not in the set.
     pub(crate) fn reach_from(&self, start: Offset) -> Offset {
         self.spans.reach_from(start)

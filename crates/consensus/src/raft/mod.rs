@@ -10,8 +10,8 @@ mod follower;
 mod leader;
 
 pub(crate) use follower::{Follower, accept_append};
-pub(crate) use leader::Leader;
 pub use leader::{Backlog, MOST_HELD_BYTES};
+pub(crate) use leader::{Leader, note_broken_link};
 
 use crate::context::Context;
 use crate::hard_state::Vote;

@@ -148,11 +148,14 @@ impl Repair {
         cx.log.is_anchored() && cx.now < self.progress_at + cx.config.election_timeout / 2
     }
 
-    /// R9: whether this repair is getting on, but is taking too long for an election to wait for it.
+    /// R9: whether this repair is taking too long for an election to wait for it.
     pub fn holds_up_election(&self, cx: &Context) -> bool {
-        // A new target is no progress here, or two that lack the same could keep vouching for each other, and hide a loss.
         self.awaited.is_some_and(|since| since + ELECTION_WAITS <= cx.now)
-            && self.fetched_at.is_some_and(|at| cx.now < at + cx.config.election_timeout / 2)
+    }
+
+    /// A new target is no progress here, or two that lack the same could keep vouching for each other, and hide a loss.
+    pub fn has_just_fetched(&self, cx: &Context) -> bool {
+        self.fetched_at.is_some_and(|at| cx.now < at + cx.config.election_timeout / 2)
     }
 
     pub fn on_link(&mut self, peer: Member, up: bool, now: Time) {

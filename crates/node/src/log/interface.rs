@@ -137,6 +137,10 @@ impl Replica {
         self.log().map_or(EntryId::GENESIS, Log::end)
     }
 
+    pub fn holes(&self) -> Vec<caulk_consensus::EntryRange> {
+        self.log().into_iter().flat_map(|log| log.holes().ranges()).copied().collect()
+    }
+
     /// The newest entry known to be committed. It is on this node's synced chain, though perhaps not yet fetched.
     /// It falls back if the node has to read its disk afresh.
     pub fn commit(&self) -> EntryId {
@@ -256,6 +260,11 @@ impl Replica {
     /// Entries that can wait should, or the node may have to stop and make a segment itself.
     pub fn is_short_of_segments(&self) -> bool {
         self.opened().is_some_and(|open| open.is_short_of_segments(&self.context))
+    }
+
+    /// See [`Consensus::is_probing`].
+    pub fn is_probing(&self) -> bool {
+        self.consensus().is_some_and(Consensus::is_probing)
     }
 
     /// Whether a draft that was begun `after` that entry may still be proposed.

@@ -371,6 +371,15 @@ impl Replica {
         }
     }
 
+    /// The service's step can end a repair too, as when it applies a trim that takes the last hole away. Returns whether it had.
+    pub fn sync_standing(&mut self) -> bool {
+        self.has_unsynced_standing() && self.with_open(Open::flush).is_some()
+    }
+
+    pub fn has_unsynced_standing(&self) -> bool {
+        self.opened().is_some_and(Open::has_unsynced_standing)
+    }
+
     pub fn stop(&mut self) {
         self.with_open(|open, context| {
             open.consensus.stop(context.now());

@@ -5,7 +5,9 @@
 use super::scrub::Scrubber;
 use super::work::{Backfill, Backlog, Checkpointer, Gatherer, Room, Slices};
 use super::{Context, Lender, Open, Peers};
-use caulk_consensus::{AckBound, Consensus, Member, Message, gap_depends_on_the_clock, leaps_in_doubt};
+use caulk_consensus::{
+    AckBound, Consensus, Event, Member, Message, gap_depends_on_the_clock, leaps_in_doubt,
+};
 use caulk_storage::{self as storage, Boot, Failure};
 
 impl Open {
@@ -18,6 +20,8 @@ impl Open {
             .filter(|&last| boot.found.tail.max(boot.found.corrupt) > AckBound::of(last))
             .map(|last| last.index.0);
         let mut consensus = Consensus::boot(config, now, context.rng.draw(), boot.found);
+        let lost = boot.damage.into_iter().filter(|hole| !consensus.log().has_only_skipped(hole));
+        lost.for_each(|hole| context.report(Event::Damaged(hole)));
         consensus.handle_version(boot.storage.version());
         consensus.set_wall_clock(context.now(), context.machine.clock.wall_clock());
         context.follow_members(&consensus);

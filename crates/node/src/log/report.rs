@@ -313,7 +313,6 @@ impl Context {
     pub(super) fn report_boot(&mut self, boot: &Boot) {
         self.counters.bytes_read_at_start += boot.bytes_read;
         self.report_local_damage(boot.local_damage > 0, "a copy of the metadata, or padding in the log,");
-        boot.damage.iter().for_each(|&hole| self.report(Event::Damaged(hole)));
     }
 
     pub(super) fn report_memo(&mut self, error: Option<&str>) {

@@ -45,9 +45,7 @@ impl Open {
         self.review_late_spare(context);
         // A state must reach the trim point, and may have only what is written (R6). So a jump or a trim must not pass that.
         let is_passed = self.written.end.end < self.consensus.log().trim().end;
-        if is_passed && self.consensus.log().is_anchored()
-            || self.standing_on_disk != Some(Standing::of(&self.consensus))
-        {
+        if is_passed && self.consensus.log().is_anchored() || self.has_unsynced_standing() {
             return self.flush(context);
         }
         if self.in_flight.is_some() && self.write_deadline(context) <= context.now() {
@@ -59,6 +57,10 @@ impl Open {
         }
         self.release(context);
         Ok(())
+    }
+
+    pub(super) fn has_unsynced_standing(&self) -> bool {
+        self.standing_on_disk != Some(Standing::of(&self.consensus))
     }
 
     pub(super) fn can_begin_write(&self) -> bool {

@@ -63,8 +63,8 @@ impl Oracle {
     }
 
     /// Known damage stays known until it is repaired, also across a crash. R9 lets a node serve without what it never held,
-    /// if its checkpoint stands for that, or if it has long had no leader and knows that to be committed. It may never serve without what
-    /// was `ruined` on its disk. A directory that `is_new` must have the checkpoint.
+    /// if its checkpoint stands for that, or if it knows that to be committed, and was proven or has long had no leader. It may never serve
+    /// without what was `ruined` on its disk. A directory that `is_new`, and has never had the state, must have the checkpoint.
     pub(super) fn check_repairs(
         &mut self,
         member: NodeId,
@@ -91,6 +91,12 @@ impl Oracle {
             }
         }
         let known = &mut self.nodes[member];
+        for hole in &seen.unlisted {
+            let (first, last) = (hole.after.index.0 + 1, hole.last.index.0);
+            if !known.reported_damage.iter().any(|noted| noted.contains(&first) && noted.contains(&last)) {
+                known.reported_damage.push(first..=last);
+            }
+        }
         if status.state == State::Serving && status.lacking_bytes == 0 {
             known.overlooked.clear();
         }

@@ -196,7 +196,7 @@ impl Oracle {
             known.synced.clear();
         }
         if is_emptied {
-            known.gone_with_directory = known.ruined.len();
+            (known.gone_with_directory, known.has_been_refilled) = (known.ruined.len(), false);
         }
         // A copy is another directory, of which the memo knows nothing.
         known.memo_lost |= is_copy;

@@ -15,7 +15,8 @@ use crate::writer::REPAIR_JOURNAL;
 use crate::{ClusterId, Disk, version};
 use crate::{renamed::Renamed, split};
 use caulk_consensus::{
-    AckBound, Chain, EntryId, EntryRange, LoggedConfiguration, Members, Metadata, Version, Versions,
+    AckBound, Chain, Checkpoint, EntryId, EntryRange, LoggedConfiguration, Members, Metadata, Version,
+    Versions,
 };
 use serde::Serialize;
 use std::io;
@@ -253,7 +254,15 @@ impl Inspection {
         metadata: Option<&Metadata>,
     ) {
         let checkpoints = Checkpoints::new(disk, cluster);
-        for (name, length) in files.iter().filter(|(name, _)| name.starts_with(checkpoint::PREFIX)) {
+        let is_on_its_way = |listed: &&Checkpoint| {
+            listed.lacking().is_some()
+                && metadata.is_some_and(|it| it.skipped.is_fetching_checkpoint(listed.at.end))
+        };
+        let listed = || metadata.iter().flat_map(|metadata| &metadata.checkpoints);
+        let on_their_way = Vec::from_iter(listed().filter(is_on_its_way).map(|it| checkpoint::name(it.at)));
+        self.notes.extend(on_their_way.iter().map(|name| format!("{name} was still being fetched")));
+        let is_owed = |name: &String| name.starts_with(checkpoint::PREFIX) && !on_their_way.contains(name);
+        for (name, length) in files.iter().filter(|(name, _)| is_owed(name)) {
             self.checkpoints += 1;
             self.bytes_verified += length;
             match checkpoints
@@ -265,11 +274,7 @@ impl Inspection {
                 None => self.damage.push(format!("the manifest of {name} is damaged")),
             }
         }
-        for name in metadata
-            .iter()
-            .flat_map(|metadata| &metadata.checkpoints)
-            .map(|listed| checkpoint::name(listed.at))
-        {
+        for name in listed().map(|listed| checkpoint::name(listed.at)).filter(is_owed) {
             if scan::file_length(files, &name).is_none() {
                 self.damage.push(format!("{name} is missing"));
             }

@@ -42,6 +42,15 @@ pub fn note_succession(last: Member, next: Member, cx: &mut Context) {
     }
 }
 
+/// R13: an operator's choice holds only until a better placed `peer` has been away. One that has passed the leadership on in order to
+/// restart can be back before any heartbeat has missed it, or before its successor is elected.
+pub fn note_broken_link(peer: Member, leader: Option<&mut Leader>, cx: &mut Context) {
+    if cx.fellow_voters().except(cx.voters().in_larger_racks()).contains(peer) {
+        cx.asked_to_lead_in = None;
+        leader.into_iter().for_each(|leader| leader.placement.is_chosen = false);
+    }
+}
+
 fn note_try(cx: &mut Context) {
     cx.keeps_place_until = cx.now + cx.config.election_timeout * TIMEOUTS_BETWEEN_TRIES;
 }

@@ -91,6 +91,10 @@ impl Throughput {
         }
     }
 
+    pub fn is_probing(&self) -> bool {
+        self.trip.is_probing()
+    }
+
     fn horizon(&self, usual: Duration) -> Duration {
         usual.max((self.trip.get() * TRIPS_PER_HORIZON).min(LONGEST_STRETCHED_HORIZON))
     }

@@ -64,6 +64,13 @@ impl Overload {
         now < self.until
     }
 
+    /// The same for a batch that was kept small to time a round trip. It does not show how much the next may take.
+    fn on_probe(&mut self, taken: usize, queued: usize, now: Time, config: &Config) -> bool {
+        let (before, is_cut_short) = (self.batch_bytes, self.on_batch(taken, queued, now, config));
+        self.batch_bytes = self.batch_bytes.max(before);
+        is_cut_short
+    }
+
     /// Whether a new write is refused that would wait behind so many `bytes`.
     fn turns_away(&mut self, bytes: usize, now: Time, config: &Config) -> bool {
         bytes > self.batch_bytes && self.refuses(bytes, now, config)
@@ -102,7 +109,8 @@ impl Proposer {
     /// A batch has taken so many `writes`, of this `weight`. The oldest of any excess are refused, since they have the least time left.
     pub(super) fn shed_excess(&mut self, writes: usize, weight: usize, cx: &mut Context) {
         let queued = self.queue.log_bytes() + self.lanes.large_bytes();
-        if !self.overload.on_batch(log_bytes(writes, weight), queued, cx.now, cx.config) {
+        let on_batch = if cx.replica.is_probing() { Overload::on_probe } else { Overload::on_batch };
+        if !on_batch(&mut self.overload, log_bytes(writes, weight), queued, cx.now, cx.config) {
             return;
         }
         let mut refuse_if = |is_excess: bool, work: &QueuedWrite| {
@@ -162,6 +170,16 @@ mod tests {
             queued
         }));
         assert_eq!((verdicts, admitted), ([false, true], vec![2, 5, 11, 23, 47, 50, 50, 50]));
+    }
+
+    /// H2526. The queue would otherwise begin again from the probe's size, and double only once in each long round trip.
+    #[test]
+    fn a_probe_does_not_shorten_the_queue() {
+        let (config, mut overload) = (Config::new("n1".into(), "n1".into(), Vec::new()), Overload::default());
+        overload.on_batch(130_000, 900_000, 5000 * MS, &config);
+        assert!(overload.on_probe(4000, 2_000_000, 10_000 * MS, &config));
+        let is_refused = |ahead| overload.turns_away(ahead, 10_001 * MS, &config);
+        assert_eq!([130_000, 130_001].map(is_refused), [false, true]);
     }
 
     #[test]

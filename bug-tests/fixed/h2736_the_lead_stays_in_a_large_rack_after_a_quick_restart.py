@@ -1,6 +1,6 @@
 """Five voters are in racks of two, two and one. The lone voter leads, gets SIGTERM, and is started again at once.
 
-What happens: its successor takes the handover for an operator's choice, and keeps the lead.
+What happened: its successor took the handover for an operator's choice, and kept the lead.
 What should: the lone voter leads again, as it does if it stays down for longer.
 """
 
