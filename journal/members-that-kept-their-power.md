@@ -35,7 +35,7 @@ It has no crashes and no power losses. Those are the same as after any jump, and
 | Does it serve before it is asked? | No | Always serving: its fetches would lose their rank, and returning members would ask it, as a witness, for what it lacks |
 | What if it has the longest log? | It leads, sends the others the end of that, and hands over, as after H60 | Voting without campaigning: the model shows that three then elect nobody |
 | When does it jump? | While commits must age, and would not if all who are present kept up | Whenever it is far behind: one member of five that catches up in order delays no write, and keeps its state |
-| How far behind? | 16 MiB, which is the segment that a jump may have to fill | 8 MiB, as for other jumps: a member that has just recovered from a power loss is often that far behind, and would jump twice |
+| How far behind? | 16 MiB, which is the segment that a jump may have to fill, and [half of the state](bugs/h3037-a-short-absence-cost-a-large-state.md) | 8 MiB, as for other jumps: a member that has just recovered from a power loss is often that far behind, and would jump twice |
 | Who must have the state? | A majority that keeps up | No condition: members could skip in turn until some majority had no state |
 | What of a member that is merely slow? | It jumps only if it has been gone, or has missed appends | It would give up its state, and be behind again in seconds |
 | Beside release 0.4? | No such jump before version 5 | The member might run 0.4, and then wait 5 s with its vote. No message or file changes |

@@ -30,7 +30,16 @@ Five real nodes, of which two were down, were offered 1,000 writes a second. The
 | 300 ms | 749 | 133 | 800 |
 | 500 ms | 710 | 56 | 328 |
 
-So the second row is still short of 0.4. Its round trip is about 5 s, so the backlog can at best double in that time, and it begins at 32 KiB. We did not run it for long enough to see it arrive.
+**The second row was a slow start, and had a third cause.** The queue took a probe for a batch, so it then admitted only 4 kB, and doubled that once in each round trip of 5 s. A probe now leaves the queue's size alone.
+These are the writes taken in a second, of 1,000, after each sync of the third voter began to take 1 s. Each row is one run on a busy machine.
+
+| Seconds | 0 to 15 | 15 to 30 | 30 to 45 | 45 to 90 |
+|---|---|---|---|---|
+| Release 0.4, with 2,800 timeouts | 148 | 1,148 | 868 | 1,069 |
+| Before | 272 | 130 | 353 | 986 |
+| A draft that never let the size fall | 278 | 224 | 976 | 1,003 |
+
+What is left of the gap is the time for which the leader drains its backlog and probes.
 
 **What failed.**
 
@@ -40,9 +49,13 @@ So the second row is still short of 0.4. Its round trip is about 5 s, so the bac
 - A whole batch that was left in the queue waited for two more round trips, and some of its calls timed out.
 - Probing as soon as a round trip took half of the horizon gave 2,200 at 600 ms, but cost five narrow disks a third of their rate. Waiting for two long round trips in a row left refusals.
 - Doubling a batch to see whether the rate rises was ruled out on paper. On a narrow disk that doubles the wait, and calls time out.
+- We tried to bring back rounds of 2.4 s for a round trip of 1 s. The backlog was then what the majority had written in 2 s beyond their least round trip, by the best of three samples. In the simulator that
+  cut the timeouts of a middling disk from 89 to 2. But real batches take two or three times as long as a probe, whatever their size, so real nodes stayed at 300 writes a second for good. Two such trips in place of the 2 s stopped all writes with syncs of 1.5 s.
+- Nothing helped the disk that is both slow and narrow. A batch of 2 kB took it 3 to 6 s there, and must then age and be heard of again. Pauses stayed at 26 to 56 s under all five settings that we tried.
+- Letting the queue grow fourfold gained nothing on real nodes, and doubled a middling disk's timeouts in the simulator.
 
 **Cost.** An overloaded cluster's slow voter is idle for one short round trip in 20 s.
 A disk that is both very slow and very narrow does worse: with syncs of 600 ms and 9 kB a second, pauses rose from 7 s to 31 s. Shortening the horizon by the last round trip did not cure that, and halved the rate at 1 s.
 With syncs of 2.2 s, a write outlasts its call whatever the leader does.
 
-**Tests.** [`a_third_voter_with_long_syncs_is_given_large_batches`](../../crates/sim/scripts/away/a_third_voter_with_long_syncs_is_given_large_batches), and the planted bugs `long-syncs-shrink-the-backlog` and `refusals-shrink-each-batch`.
+**Tests.** [`a_third_voter_with_long_syncs_is_given_large_batches`](../../crates/sim/scripts/away/a_third_voter_with_long_syncs_is_given_large_batches), and the planted bugs `long-syncs-shrink-the-backlog`, `refusals-shrink-each-batch` and `a-probe-shortens-the-queue`.

@@ -27,6 +27,8 @@ pub enum Way {
 pub struct Laggard {
     /// How much of the committed log it has yet to be sent.
     pub gap_bytes: u64,
+    /// What a checkpoint of the leader's state would hold.
+    pub state_bytes: u64,
     /// The leader does not hold its next entry.
     pub is_trimmed: bool,
     pub has_room: bool,
@@ -46,7 +48,8 @@ impl Laggard {
     /// A jump costs a member its state for a while, so it is made only if writes gain by it, or the member would never catch up.
     pub fn way(&self, version: Version, config: &Config) -> Way {
         let may_skip = self.gap_bytes > config.far_bytes && self.has_room;
-        let is_long = self.gap_bytes > FARS_OF_A_SEGMENT * config.far_bytes;
+        // A large state that has once fallen behind is slow to catch up, since its checkpoints hold the replay up (H3037).
+        let is_long = self.gap_bytes > (FARS_OF_A_SEGMENT * config.far_bytes).max(self.state_bytes / 2);
         // Before version 5 the member may run a program whose vote waits after a jump (H1860).
         let keeps_its_vote = version >= Version::FIFTH;
         let quickens_writes =

@@ -178,7 +178,7 @@ impl Open {
 
     /// Tells consensus how much of the disk is free. Others may fill it too, so that is looked up now and then.
     pub(in crate::log) fn measure_disk(&mut self, context: &mut Context) -> Result<(), Failure> {
-        self.consensus.set_checkpoint_room(Open::checkpoint_room(context));
+        self.consensus.set_state_bytes(context.checkpoint_bytes, Open::checkpoint_room(context));
         // Opening the disk again has removed the trimmed segments that waited, but not those in stock.
         if context.full_since.is_some() && !self.room.has_shed_stock {
             self.room.has_shed_stock = self.consensus.log().is_anchored();
