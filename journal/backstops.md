@@ -69,7 +69,7 @@ With the backstop cut off 2.4 to 6 s before, it has been given up, and 7 of 40 l
 So did 23 rows in 24 seeds each, with one backstop or two.
 When three honest machines of seven are damaged, 7 of 24 seeds ended in a refusal that the oracle excuses because no keeper vouches. The flag is not their cause: of 24 seeds, 9 end so with two ordinary keepers, 3 to 6 with two power-safe ones, and none without keepers.
 We later traced 10 such seeds. The 6 that stopped were exactly those in which the study's flipped bits had hit both copies of a keeper's state, which is most of what an idle keeper stores. That keeper then looks wiped, so
-the voters [wait for its disk](bugs/k1001-a-doubt-about-keepers-ends-beside-a-loss.md), which may have had the only copy of a write. The study spares one copy of a voter's metadata, and none of a keeper's. No write was lost, and nothing was changed.
+the voters [wait for its disk](bugs/k1001-a-doubt-about-keepers-ends-beside-a-loss.md), which may have had the only copy of a write. A voter has four copies, among far more files. No write was lost, and nothing was changed.
 
 Without the flag, "keepers, L170" lost a write in silence in 3 of 40 seeds, the same at 1 write/s in 15, and "keepers, all drop" in 1. That agrees with the 5, 50 and 2 in 100 before. Rows without keepers run no new code.
 
