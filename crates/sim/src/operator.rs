@@ -266,7 +266,15 @@ impl World {
 
     /// Runs the command, and runs it again with the answer to each question that it asks.
     pub fn recover(&mut self, present: NodeSet, fate: Fate, mut options: Options) -> Check<Ending> {
-        options.gone = self.setup.machines().except(present).iter().map(NodeId::name).collect();
+        // An old disk may still list keepers that have been removed and switched off.
+        options.gone = self
+            .setup
+            .machines()
+            .union(NodeSet::keepers())
+            .except(present)
+            .iter()
+            .map(NodeId::name)
+            .collect();
         for _ in 0..MAX_QUESTIONS {
             match self.recover_once(present, fate, &options)? {
                 Some(Ok(Outcome::Undecided(branches))) => options.keep = Some(self.choose_branch(&branches)),
