@@ -118,7 +118,7 @@ impl Retention {
         // What a jump has left before the chain's start is of use only if all the newer checkpoints are lost. So it waits
         // for this node's own, unless the disk may have no room for the new log and checkpoint beside it.
         let for_log = self.free_bytes.map(|bytes| bytes.saturating_sub(self.checkpoint_room));
-        let has_room = for_log.is_some_and(|bytes| bytes / 2 > chain.end().end - chain.start().end);
+        let has_room = for_log.is_none_or(|bytes| bytes / 2 > chain.end().end - chain.start().end);
         if free.end < chain.start().end { (!has_room).then(|| chain.start()) } else { Some(free) }
     }
 
@@ -252,11 +252,18 @@ mod tests {
         let checkpoint = |at, stage| crate::Checkpoint { at: e(at), stage };
         let own = vec![checkpoint(2, Stage::Aged), checkpoint(4, Stage::Written)];
         let held = holdings(&[1, 2, 3, 4, 5]);
-        let mut log = Log::new(chain(5), held, Default::default(), e(0), e(5), own, founded(3));
-        log.adopt(chain(20).starting_at(e(10)), e(10), &founded(3));
-        let mut cx = Context::new(config(), Time::ZERO, crate::Rng::new(0), Default::default(), log);
-        Retention { free_bytes: Some(u64::MAX), ..Retention::default() }.do_chores(&[], true, &mut cx);
-        let deleted = |write| if let Write::DeleteLog(end) = write { Some(end) } else { None };
-        assert_eq!(Vec::from_iter(std::iter::from_fn(|| cx.poll_write()).filter_map(deleted)), [e(2).end]);
+        // L3135: a disk that cannot tell its free space is not taken for full.
+        for free_bytes in [Some(u64::MAX), None] {
+            let mut log =
+                Log::new(chain(5), held.clone(), Default::default(), e(0), e(5), own.clone(), founded(3));
+            log.adopt(chain(20).starting_at(e(10)), e(10), &founded(3));
+            let mut cx = Context::new(config(), Time::ZERO, crate::Rng::new(0), Default::default(), log);
+            Retention { free_bytes, ..Retention::default() }.do_chores(&[], true, &mut cx);
+            let deleted = |write| if let Write::DeleteLog(end) = write { Some(end) } else { None };
+            assert_eq!(
+                Vec::from_iter(std::iter::from_fn(|| cx.poll_write()).filter_map(deleted)),
+                [e(2).end]
+            );
+        }
     }
 }
