@@ -10,6 +10,8 @@ no member takes any new client, the fleet's commands included, and `caulk_certif
 **Fix.** A member warns as soon as it trusts an authority that has no list while another has one, which is two steps before the harm. Once the file has shut out a caller
 that nobody revoked, `caulk_certificate_unusable` is 1 until the file or the authorities change.
 
+The first form stayed at 1 after a single call from a retired authority's client, as a test of the fix showed. It is now a trouble only while the file has let nobody in.
+
 **What was not chosen.** Admitting those callers. A file without a list from any trusted authority may be the wrong file, and the manual promises a refusal then. A node could remember that it
 accepted this same file a moment ago, but the clients would then be locked out at some later restart, far from the cause.
 

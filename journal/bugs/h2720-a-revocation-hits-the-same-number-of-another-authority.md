@@ -9,6 +9,8 @@
 **Fix.** If a caller's own authority has a list in the file, only the lists of the authorities in its chain count. Otherwise all do, as before, since a list may have been signed in that
 authority's place. So no upgrade admits a certificate that its own authorities have revoked.
 
+The first form went by the chain as the caller showed it. A test of the fix escaped the root's list by showing a shorter one. The authorities above the trusted ones now count too.
+
 **What is left.** A caller whose authority has no list is still refused for another's number. An empty list cures that, and the member's warning asks for one.
 
 **Tests.** [`h2720_a_revocation_hits_the_same_number_of_another_authority`](../../bug-tests/fixed/h2720_a_revocation_hits_the_same_number_of_another_authority.py), and `a_list_revokes_the_numbers_of_its_own_authority_and_of_those_that_have_none`.

@@ -9,6 +9,8 @@ and four voters are left. `caulk status` does say to add a fifth.
 
 **Fix.** If the name is unknown and the voters are an even number, the command says to give `--adopt`, and then adds the newcomer.
 
+The first form then skipped the checks for a keeper's name and a shared machine, and advised `--adopt` for a mistyped name of a dead voter. A test of the fix found those. The checks now run, and it goes on only if the leader hears every member.
+
 **Why it asks.** The cluster remembers a removed member's address only as a hash, and not its name. So a slip looks the same, and would leave a dead member in place that the person meant to remove.
 
 **Tests.** [`h2739_replace_cannot_be_run_again_after_a_recovery`](../../bug-tests/fixed/h2739_replace_cannot_be_run_again_after_a_recovery.py).

@@ -6,6 +6,6 @@
 
 **Cause.** The audit line shows the request's `peerURLs` as they came.
 
-**Fix.** The audit lines of MemberAdd, MemberUpdate and KeeperAdd quote a URL only if it parses as a peer's, which one with a password never does.
+**Fix.** The audit lines of MemberAdd, MemberUpdate and KeeperAdd quote a URL only if it parses as a peer's, which one with a password never does. A keeper's name, which may be its URL, is quoted from the last `@` on.
 
 **Tests.** [`s2742_a_password_in_a_peer_url_is_logged`](../../bug-tests/fixed/s2742_a_password_in_a_peer_url_is_logged.py).

@@ -1228,7 +1228,7 @@ The two tests of the record no longer meet, by chance, a drop that goes uncaught
 fail for delays that nothing promises to avoid: a second for a handshake, or the time until the first leader. Old pages still fail if the host stops the lone node for 3 s, since sending
 refused calls again would hide a list that stalls it.
 
-That test then [failed in CI once more](../schedule-of-the-tests.md#a-drill-that-failed-only-in-ci). It now sends a refused write again, but only before any list runs, and it shares the machine with no other kind of test.
+That test then [failed in CI once more](../schedule-of-the-tests.md#a-drill-that-failed-only-in-ci). It now sends a refused write again, but only before any list runs, and it takes half of the queue. A second reader found it as strict about pages.
 
 ## A blackout now needs proof
 

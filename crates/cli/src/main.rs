@@ -140,8 +140,10 @@ fn parse() -> Result<Command> {
         words.extend(line.words.into_iter().map(OsString::from));
         warnings.extend(line.warnings);
     } else {
-        let mut own = environment.iter().filter(|(name, _)| name.starts_with("CAULK_"));
-        own.try_for_each(|(name, value)| caulk_server::check_for_stray_characters(name, value))?;
+        // A path or a URL is quoted by its own error, and may be meant for another command. A password never is quoted.
+        let mut logins =
+            environment.iter().filter(|(name, _)| ["CAULK_USER", "CAULK_TO_USER"].contains(&&***name));
+        logins.try_for_each(|(name, value)| caulk_server::check_for_stray_characters(name, value))?;
     }
     let mut command = Command::try_parse_from(words).unwrap_or_else(|error| {
         if error.use_stderr() {

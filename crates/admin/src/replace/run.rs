@@ -5,7 +5,7 @@ use super::machines::check_machine;
 use super::newcomer::{Newcomer, check_for_rival, check_for_voter};
 use crate::Driver;
 use anyhow::{Result, bail, ensure};
-use caulk_node::{ChangeError, Role};
+use caulk_node::{ChangeError, MemberStatus, Role};
 use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use std::future::ready;
@@ -235,34 +235,28 @@ impl<D: Driver, C: MemberCalls<D::Endpoint>> Run<'_, D, C> {
         tell: impl FnOnce(&News),
     ) -> Result<Round> {
         let Options { old: wanted, new: address, allow_shared_machine, .. } = self.options;
-        // A plan mistypes no name, and wants its new member even if a person has removed the old one. A person may say the same
-        // of a cluster that is a voter short, as after a `caulk recover` that dropped an earlier run's learner.
-        let is_short = members.iter().filter(|member| !member.is_learner).count().is_multiple_of(2);
-        let was_gone = !self.has_seen_old
-            && match self.options.newcomer {
-                Newcomer::Planned => true,
-                Newcomer::Adopted => is_short,
-                Newcomer::Unknown => false,
-            };
+        // A plan mistypes no name, and wants its new member even if a person has removed the old one.
+        let is_planned = self.options.newcomer == Newcomer::Planned && !self.has_seen_old;
         let status = self.driver.status(&self.endpoints[0], STATUS_TIMEOUT).await.unwrap_or_default();
-        if old.is_none() && !was_gone {
+        if old.is_none() && !is_planned {
             ensure!(
                 status.keepers.iter().all(|it| ![&it.name, &it.address].contains(&wanted)),
                 "{wanted} is a keeper, which has nothing to copy; nothing was changed. Run `caulk keeper remove`, and then \
                  `caulk keeper add`"
             );
-            let advice =
-                ". If an earlier run has removed it, run this again with --adopt to add the new member";
-            bail!("there is no member {wanted}; nothing was changed{}", if is_short { advice } else { "" });
+            let refusal = format!("there is no member {wanted}; nothing was changed");
+            ensure!(!self.has_seen_old && self.only_lacks_a_voter(members).await, refusal);
+            ensure!(
+                self.options.newcomer == Newcomer::Adopted,
+                "{refusal}. If an earlier run has removed it, run this again with --adopt to add the new member"
+            );
         }
         let keepers = status.keepers.iter().map(|it| &*it.address);
         let everyone = Vec::from_iter(members.iter().map(|it| &*it.address).chain(keepers));
-        if let Some(old) = old
+        let (leaving, look_up) = (old.map(|it| &*it.address), async |host| self.client.look_up(host).await);
+        if (old.is_some() || !is_planned)
             && let Some(warning) =
-                check_machine(address, Some(&old.address), &everyone, *allow_shared_machine, async |host| {
-                    self.client.look_up(host).await
-                })
-                .await?
+                check_machine(address, leaving, &everyone, *allow_shared_machine, look_up).await?
         {
             tell(&News::Words(warning));
         }
@@ -282,6 +276,17 @@ impl<D: Driver, C: MemberCalls<D::Endpoint>> Run<'_, D, C> {
             "Added a learner at {address}, to take {}'s place.",
             old.map_or(wanted, |old| &old.name)
         )))
+    }
+
+    /// As after a `caulk recover` that dropped an earlier run's learner. If a member is silent, an unknown name is more likely a slip for its.
+    async fn only_lacks_a_voter(&self, members: &[Listed]) -> bool {
+        let is_short = members.iter().filter(|member| !member.is_learner).count().is_multiple_of(2);
+        is_short && self.seen_by_leaders().await.all(|member| member.contact.is_none_or(|it| it.answers))
+    }
+
+    async fn seen_by_leaders(&self) -> impl Iterator<Item = MemberStatus> {
+        let statuses = join_all(self.endpoints.iter().map(|at| self.driver.status(at, 2 * PAUSE))).await;
+        statuses.into_iter().flatten().filter(|node| node.role == Role::Leader).flat_map(|node| node.members)
     }
 
     fn how_to_start(&self, members: &[Listed], old: Option<&Listed>) -> String {
@@ -316,10 +321,7 @@ impl<D: Driver, C: MemberCalls<D::Endpoint>> Run<'_, D, C> {
     }
 
     async fn progress(&self) -> News {
-        let statuses = join_all(self.endpoints.iter().map(|at| self.driver.status(at, 2 * PAUSE))).await;
-        let leaders = statuses.into_iter().flatten().filter(|node| node.role == Role::Leader);
-        let mut same =
-            leaders.flat_map(|node| node.members).filter(|member| member.address == self.options.new);
+        let mut same = self.seen_by_leaders().await.filter(|member| member.address == self.options.new);
         let unknown = News::Words("Waiting for the new member to catch up.".into());
         same.find_map(|member| member.lag_bytes).map_or(unknown, News::CatchingUp)
     }

@@ -19,7 +19,7 @@ use tonic::{Code, Response, Status, Streaming};
 
 /// Calls that may be under way at once, for work that needs one call for each lease.
 pub const CONCURRENCY: usize = 256;
-/// How long a cluster may be unavailable before we give up.
+/// How long a cluster may be unavailable before we give up, once every endpoint has been tried.
 pub const PATIENCE: Duration = Duration::from_secs(30);
 /// Longer than an election, since a copy must be verified again after each move.
 const PATIENCE_WITH_A_MEMBER: Duration = Duration::from_secs(5);
@@ -92,17 +92,19 @@ impl Remote {
     /// Only for calls that do no harm if they are carried out twice.
     pub async fn retry<T>(&self, call: impl AsyncFn() -> Result<Response<T>, Status>) -> Result<T, Status> {
         let began = Instant::now();
-        let mut here_since = began;
+        let (mut here_since, mut untried) = (began, self.place.lock().dial.endpoints.len() - 1);
         loop {
             let late = |_| Err(Status::deadline_exceeded(format!("no answer within {PATIENCE:?}")));
             let moves = self.place.lock().moves;
             match tokio::time::timeout(PATIENCE, call()).await.unwrap_or_else(late) {
-                Err(error) if is_passing(&error) && began.elapsed() < PATIENCE => pause().await,
+                Err(error) if is_passing(&error) && (began.elapsed() < PATIENCE || untried > 0) => {
+                    pause().await
+                }
                 result => return result.map(Response::into_inner),
             }
             if here_since.elapsed() >= PATIENCE_WITH_A_MEMBER {
                 self.move_on(moves).await;
-                here_since = Instant::now();
+                (here_since, untried) = (Instant::now(), untried.saturating_sub(1));
             }
         }
     }
@@ -224,9 +226,10 @@ pub async fn pause() {
 }
 
 /// A broken connection has no code of its own, but it is the only kind of error that has a cause. A token that
-/// has ended is replaced at the next try.
+/// has ended is replaced at the next try. etcd reports some of its own timeouts with no code.
 pub fn is_passing(error: &Status) -> bool {
-    [Code::Unavailable, Code::Unauthenticated].contains(&error.code())
+    [Code::Unavailable, Code::Unauthenticated, Code::DeadlineExceeded].contains(&error.code())
+        || error.message() == "context deadline exceeded"
         || std::error::Error::source(error).is_some()
 }
 

@@ -1,8 +1,8 @@
 //! Every call that the port answers: its gRPC name, its paths on the JSON gateway, and its function.
 
 use super::services::audited::{
-    ALARM, DELETION, LOGIN, NEW_ADDRESS, NEW_KEEPER, NEW_MEMBER, NEW_PASSWORD, NEW_USER, TRANSACTION,
-    audited, in_full,
+    ALARM, DELETION, LOGIN, NEW_ADDRESS, NEW_KEEPER, NEW_MEMBER, NEW_PASSWORD, NEW_USER, OLD_KEEPER,
+    TRANSACTION, audited, in_full,
 };
 use super::services::{
     auth, changes, cluster, election, health, keepers, kv, lease, log, maintenance, members, outline,
@@ -82,7 +82,7 @@ pub fn all() -> Vec<Call> {
         Call::unary("caulk.v1.Disk/Verify", &["disk/verify"], audited("DiskVerify", in_full(), maintenance::verify)),
 
         Call::unary("caulk.v1.Keepers/Add", &["keeper/add"], audited("KeeperAdd", NEW_KEEPER, keepers::add)).blocking(),
-        Call::unary("caulk.v1.Keepers/Remove", &["keeper/remove"], audited("KeeperRemove", in_full(), keepers::remove)).blocking(),
+        Call::unary("caulk.v1.Keepers/Remove", &["keeper/remove"], audited("KeeperRemove", OLD_KEEPER, keepers::remove)).blocking(),
 
         Call::unary("caulk.v1.Upgrade/Finalize", &["upgrade/finalize"], audited("Finalize", in_full(), upgrade::finalize)).blocking(),
     ]

@@ -15,6 +15,7 @@ use std::collections::{HashMap, HashSet};
 use std::io;
 use std::path::PathBuf;
 use std::pin::Pin;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -43,8 +44,11 @@ struct Lists {
     unlisted: Vec<String>,
     /// The issuers that an earlier reading had, and this one lacks. An authority that has been retired signs no caller's certificate.
     lost: HashSet<String>,
-    /// Why a caller that nobody has revoked was refused, if one was.
+    /// The subject and the issuer of each trusted authority. A caller's chain may end below those.
+    lineage: Vec<(String, String)>,
+    /// Why a caller that nobody has revoked was refused, if one was. That is a trouble only if nobody `has_passed`.
     shut_out: OnceLock<String>,
+    has_passed: AtomicBool,
 }
 
 /// What the lists are searched for.
@@ -64,7 +68,13 @@ impl Caller {
     /// Each authority has its own numbers. But a list may have been signed in the place of an authority that has none.
     fn is_in(&self, lists: &Lists) -> bool {
         let has_own_list = self.issuers.first().is_some_and(|it| lists.serials.contains_key(it));
-        let mut lists = lists.serials.iter().filter(|(by, _)| !has_own_list || self.issuers.contains(by));
+        let mut above: HashSet<_> = self.issuers.iter().collect();
+        while let Some((_, issuer)) =
+            lists.lineage.iter().find(|(subject, issuer)| above.contains(subject) && !above.contains(issuer))
+        {
+            above.insert(issuer);
+        }
+        let mut lists = lists.serials.iter().filter(|(by, _)| !has_own_list || above.contains(by));
         lists.any(|(_, revoked)| self.serials.iter().any(|serial| revoked.contains(serial)))
     }
 }
@@ -113,7 +123,12 @@ impl Revocations {
     }
 
     pub fn failure(&self) -> Option<String> {
-        self.failure.lock().clone().or_else(|| self.lists.borrow().shut_out.get().cloned())
+        let lists = self.lists.borrow().clone();
+        self.failure.lock().clone().or(lists
+            .shut_out
+            .get()
+            .filter(|_| !lists.has_passed.load(Relaxed))
+            .cloned())
     }
 
     fn unusable(&self) -> String {
@@ -156,6 +171,8 @@ impl Revocations {
                 }
             }
         }
+        lists.lineage =
+            trusted.iter().map(|it| (it.subject().to_string(), it.issuer().to_string())).collect();
         Ok(Lists { unlisted: unlisted.iter().map(|it| it.subject().to_string()).collect(), ..lists })
     }
 
@@ -202,6 +219,7 @@ impl Revocations {
         ensure!(!is_listed(&lists), REVOKED);
         let is_covered = self.check_issuers(&lists, chain).with_context(|| self.unusable());
         is_covered.inspect_err(|error| _ = lists.shut_out.set(format!("{error:#}")))?;
+        lists.has_passed.store(true, Relaxed);
         let revoked = async move { _ = changes.wait_for(is_listed).await };
         Ok(Box::new(UntilRevoked { stream, revoked: maybe_done(revoked.boxed()) }))
     }

@@ -315,6 +315,28 @@ async fn a_list_revokes_the_numbers_of_its_own_authority_and_of_those_that_have_
     assert_eq!(call(&Party::new(&root, &[&second], 2), &node).await.map(|end| end.err()), [None, None]);
 }
 
+#[tokio::test]
+async fn a_caller_cannot_escape_a_list_from_above_by_a_shorter_chain() {
+    let root = Authority::new("root", None);
+    let lower = Authority::new("lower", Some(&root));
+    let [node, revoked] = [1, 2].map(|serial| Party::new(&lower, &[&lower], serial));
+    let whole = std::fs::read(revoked.dir.path().join("own")).unwrap();
+    revoked.write("own", &whole[..whole.len() - lower.pem.len()]);
+    node.write("revoked", &[root.revoking(&[2]), lower.revoking(&[])].concat());
+    assert_refused(&call(&revoked, &node).await[1], "has been revoked");
+}
+
+#[tokio::test]
+async fn a_caller_of_a_retired_authority_is_no_trouble_while_others_get_in() {
+    let root = Authority::new("root", None);
+    let [lower, retired] = ["lower", "retired"].map(|it| Authority::new(it, Some(&root)));
+    let (node, stray) = (Party::new(&root, &[&lower], 1), Party::new(&root, &[&retired], 2));
+    node.write("revoked", &lower.revoking(&[]));
+    assert_refused(&call(&stray, &node).await[1], "until the list of revoked ones");
+    assert_eq!(call(&node, &node).await.map(|end| end.err()), [None, None]);
+    assert_eq!(node.tls.trouble().1, None);
+}
+
 /// H2715.
 #[tokio::test]
 async fn a_file_that_shuts_a_good_caller_out_is_a_trouble_until_it_changes() {

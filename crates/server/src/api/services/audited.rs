@@ -4,7 +4,7 @@ use super::tokens::{digest, fingerprint};
 use super::{Answer, Backend};
 use crate::Url;
 use crate::audit::{Ending, Entry, brief};
-use crate::proto::caulk::{AddKeeperRequest, AddKeeperResponse};
+use crate::proto::caulk::{AddKeeperRequest, AddKeeperResponse, RemoveKeeperRequest, RemoveKeeperResponse};
 use crate::proto::etcdserverpb::{
     self as pb, alarm_request::AlarmAction, request_op::Request, response_op::Response,
 };
@@ -84,12 +84,21 @@ fn urls(given: &[String]) -> Vec<String> {
     given.iter().map(quoted).collect()
 }
 
+/// A keeper may be named by its URL.
+fn without_login(name: &str) -> String {
+    name.rsplit('@').next().unwrap_or_default().into()
+}
+
+pub const OLD_KEEPER: Words<RemoveKeeperRequest, RemoveKeeperResponse> =
+    Words(|it| name(&without_login(&it.name)), silence);
 pub const NEW_MEMBER: Words<pb::MemberAddRequest, pb::MemberAddResponse> =
     Words(|it| fields(&pb::MemberAddRequest { peer_ur_ls: urls(&it.peer_ur_ls), ..*it }), silence);
 pub const NEW_ADDRESS: Words<pb::MemberUpdateRequest, pb::MemberUpdateResponse> =
     Words(|it| fields(&pb::MemberUpdateRequest { peer_ur_ls: urls(&it.peer_ur_ls), ..*it }), silence);
-pub const NEW_KEEPER: Words<AddKeeperRequest, AddKeeperResponse> =
-    Words(|it| fields(&AddKeeperRequest { name: it.name.clone(), peer_urls: urls(&it.peer_urls) }), silence);
+pub const NEW_KEEPER: Words<AddKeeperRequest, AddKeeperResponse> = Words(
+    |it| fields(&AddKeeperRequest { name: without_login(&it.name), peer_urls: urls(&it.peer_urls) }),
+    silence,
+);
 
 fn name(name: &str) -> Option<String> {
     Some(brief(format_args!("name: {name:?}")))
