@@ -1366,6 +1366,13 @@ Four harsh seeds failed by the oracle's fault. Each change accepts a refusal tha
 | 932003685 | No leader had reached the keepers yet, so their disks looked like unmounted ones. The oracle allowed that wait only for a keeper that had come to harm | `a_keeper_that_no_leader_has_reached_is_awaited` |
 | 932004418, 932004930 | A disk that had really dropped syncs was on record when a second outage began. The oracle knew of a record only if it found the file at the next start | `a_disk_on_record_counts_when_a_sync_fails` |
 
+Two more seeds failed while these changes were tried. Both changes are **looser, for refusals only.**
+
+- Usual 31350086 met [K3](../bugs/k03-a-loss-that-may-be-none.md): the only copy of a node's metadata named an entry that it had rightly cut. The oracle now counts that with the entries that were finished and are gone. K3's script still fails, by that excuse.
+- Harsh 953000099, with `--keepers always`, demanded that two of a trio resume although one had an unreadable last entry of which no running node had a copy. The third may have had that, aged and committed. The demand now needs a copy of all that was ruined.
+
+The simulated operator names every keeper in `--gone`, and now also those that were removed, which an old disk may still list. Three seeds in 900 had failed for that.
+
 Since [W3000](../bugs/w3000-a-slow-ordinary-keepers-writes-were-given-up.md), `caulk-lab chaos` names its keepers in `--gone`, and the audit names those that it has switched off. Both then demand what they did before.
 `keepers/old_images_of_all_five_are_reported` is **looser by that fix.** It demanded a report while one keeper was down. It now demands a wait for that keeper, with no write, and then the same report. So does the unit test `a_keeper_shows_up_old_images_of_all_five`.
 Since [H3002](../bugs/h3002-a-keeper-asked-only-once-who-the-members-are.md), a keeper on an empty directory learns who the members are, and so says `serving` in four scripts. The voters still wait for its disk.

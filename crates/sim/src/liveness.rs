@@ -149,6 +149,7 @@ impl World {
         self.start_all(second)?;
         let config = &self.setup.config;
         let may_deny = config.survives != Outage::Rack && !config.fsync_window.is_zero();
+        let may_deny = may_deny && self.oracle.can_mend_itself(self.running());
         if !may_deny || !self.running().iter().all(|member| self.oracle.can_deny(member)) {
             return self.run_for(self.patience());
         }

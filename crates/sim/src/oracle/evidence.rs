@@ -44,6 +44,12 @@ impl Oracle {
             .all(|entry| group.iter().any(|member| self.holds(member, entry)))
     }
 
+    /// The same of every entry, committed or not, that damage has taken from one of `group`.
+    pub fn can_mend_itself(&self, group: NodeSet) -> bool {
+        let mut ruined = group.iter().flat_map(|member| &self.nodes[member].ruined);
+        ruined.all(|entry| group.iter().any(|member| self.holds(member, entry)))
+    }
+
     pub(super) fn has_saved_open_end(&self, member: NodeId) -> bool {
         raw_disk::metadata(self.host(member))
             .saved_bound

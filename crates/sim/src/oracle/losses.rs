@@ -404,7 +404,17 @@ impl Oracle {
             let is_in_old_memo =
                 voters.iter().any(|voter| self.nodes[voter].in_old_memo >= entry.id.term_index())
                     || self.is_in_another_memo(entry);
-            (entry.fate.get().dropped || entry.fate.get().destroyed || is_in_old_memo) && is_gone(entry)
+            // K3: the copy of the metadata that rested may be from before its node rightly cut the entry.
+            let is_in_old_copy = || {
+                voters
+                    .iter()
+                    .any(|it| self.nodes[it].fell_back && self.witnesses_up_to(it) >= entry.id.term_index())
+            };
+            is_gone(entry)
+                && (entry.fate.get().dropped
+                    || entry.fate.get().destroyed
+                    || is_in_old_memo
+                    || is_in_old_copy())
         };
         if beyond.any(|entry| {
             self.ledger.branch(entry.id).any(was_finished_and_is_gone) && self.is_pointed_to(entry, voters)
