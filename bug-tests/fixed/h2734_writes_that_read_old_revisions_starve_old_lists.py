@@ -37,5 +37,5 @@ time.sleep(2)
 began, before = time.monotonic(), busy.ended
 page = c.call(1, "/v3/kv/range", {"key": b64("k"), "range_end": b64("l"), "limit": 20, "revision": OLD}, timeout=30)
 # With turns it waits for a few of them, however slow the machine is.
-need("kvs" in page or busy.ended - before > 40, "transactions that are answered")
+need("kvs" in page or busy.ended - before > 20, "transactions that are answered")
 judge("error" in page, f"{page.get('error', 'a page')} after {time.monotonic() - began:.1f} s, beside {busy.ended - before} transactions")

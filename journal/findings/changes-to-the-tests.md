@@ -1329,12 +1329,15 @@ Five programs changed as they moved to `bug-tests/fixed`. Each still fails on th
 
 ## Neighbours that blur a quiet prefix
 
-In `a_watch_outlasts_a_clean_stop_in_which_its_neighbours_become_more`, and in the expected failure of W2900, the neighbours are now deleted too. Puts alone no longer blur the prefix, so neither would have staged its case.
+In `a_watch_outlasts_a_clean_stop_in_which_its_neighbours_become_more`, and in the expected failure of W2900, the neighbours are now deleted too. Puts alone no longer blur the prefix, so neither would have staged its case. A second reader found them as strict.
 
 ## Tails have places of their own
 
 `streams_locks_and_probes_stay_within_their_sources_room_and_renewals_have_a_reserve` demanded that Tails take their address's room, which was [H2733](../bugs/h2733-idle-tails-take-the-room-of-their-address.md).
-It no longer has a row for them. `tails_that_wait_in_the_node_leave_their_source_all_its_room` demands their new bound exactly, also once they have been given up. Nobody else has checked this yet.
+It no longer has a row for them. `tails_that_wait_in_the_node_leave_their_source_all_its_room` demands their new bound exactly, also once they have been given up. A second reader found that sound.
+
+The programs that showed H1067, H1173, H2732 and H2733 on real processes were deleted with their fixes, because a member that its machine stalls for seconds would fail them. That is looser.
+Each bug now has a script or a unit test that counts, and its file gives the result on real processes.
 
 ## After long syncs were told from narrow disks
 
