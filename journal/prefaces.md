@@ -27,6 +27,7 @@ Only the last was built. The others were judged by reading.
 - The entry gives the omitted keys by their ranks, so a member applies it from its own state, whichever checkpoint, index or backup that came from. A hash of the keys guards against a mistake in the ranks or the parts.
 - History reads the parts through one function. No trim unit begins during a preface, so the parts and what they point at last as long as the entry.
 - There is one preface at a time. Other huge commands wait in a line, and small leases end without waiting for them.
+- While disks are full there is no preface. A write is then tried whole, as before, and the end of a lease waits for room.
 - A write whose preface has begun is not dropped when its call times out. Otherwise no attempt could ever succeed on a slow disk.
 
 ## Numbers
@@ -44,6 +45,7 @@ Each row is one run, on a machine with a load of about 90 on 32 cores.
 
 - **We took small entries to be enough.** Parts at full speed outran the job that prepares segments. The leader then made one itself, stalled for over 3 s, and lost its place twice in 69 s. Each successor began anew.
   Now a part waits while the log has less than half a segment of room and the next is being prepared.
+- **Parts went on while disks were full.** They would have used up the last room, which trims need, where the whole entry had been refused at no cost. We found that by reading, and a script confirmed it.
 - **We expected it to cure [S911](bugs/s911-a-huge-revision-beside-a-full-account.md).** It halves what a watch of such a deletion takes, but the events are still held whole.
 
 ## What it costs

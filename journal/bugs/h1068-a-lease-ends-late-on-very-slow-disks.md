@@ -11,6 +11,8 @@ What helps: Revoke it.
 
 **Tried.** H946 has the numbers for longer allowances. Each is also what a real outage may take from a live holder, and an early end is worse than a late one.
 
+To charge leases for a stall once the same leader has come through it was weighed, and not built. A holder whose call was lost in the stall would lose its lease, which is the early end of [H1170](h1170-a-pause-ended-short-leases-on-slow-disks.md).
+
 **Not reproduced.** Very many leases that end together were said to end late. Of 300,000 that one election had given the same deadline, the last ended 2.7 s after it.
 
 **Test,** expected to fail: [`h1068_a_lease_ends_late_on_very_slow_disks`](../../crates/sim/open-bugs/h1068_a_lease_ends_late_on_very_slow_disks).

@@ -16,4 +16,6 @@ The table has the longest wait of each run, in seconds. The machine was very bus
 | Before the fix | 4.3, 4.3, 4.4, 6.1, 6.9, 8.9 | 7.0, 7.4 |
 | After it | 4.4, 4.4, 4.4, 4.5, 4.5, 15.6 | 6.3, 6.6 |
 
+Three later runs on 0.5 killed the leader and a follower under 20,000 leases of 10 s, on a very busy machine. In each the longest wait was 4.4 s, and no lease ended. So the run of 15.6 s has not come again.
+
 **Test.** `a_crowd_gets_all_the_room_at_once_while_commits_age_and_can_lose_it_again`.

@@ -29,7 +29,7 @@ impl Proposer {
             .take()
             .zip(self.clock.clone())
             .expect("a batch is due only with a tip and a clock");
-        match self.huge.begin_turn(cx.now.checked_sub(cx.config.call_timeout())) {
+        match self.huge.begin_turn(cx) {
             Some(Huge::Write(work)) => {
                 self.queue.bytes += work.write.weight();
                 self.queue.ready.push_front(*work);

@@ -3,11 +3,15 @@
 //! Such a command is undone as soon as it has been executed, and waits here while [its preface](Preface) is written, a part
 //! with each batch. Other writes go on meanwhile. It is then executed again, and takes effect only then. There is one preface
 //! at a time, and a leader that takes over begins anew.
+//!
+//! Full disks get no preface, which would use up the room that trims need, and keep a trim unit open. A write is then tried whole,
+//! so that it fits or is refused. The end of a lease waits for room.
 
+use super::super::Context;
 use super::super::forwarder::CallId;
 use super::QueuedWrite;
 use crate::log::Replica;
-use caulk_consensus::{Index, Time};
+use caulk_consensus::Index;
 use caulk_kv::{Effects, ExecContext, LeaseId, Preface, Store};
 use std::collections::{BTreeSet, VecDeque};
 
@@ -52,11 +56,16 @@ pub(super) struct HugeWrites {
     /// It has left the line, to be executed in the batch that is being built.
     turn: Option<Name>,
     last_parts: VecDeque<Index>,
+    /// As the batch began.
+    are_disks_full: bool,
 }
 
 impl HugeWrites {
     /// Whether it has something for the next batch: a part, or a turn.
     pub fn is_due(&self, replica: &Replica) -> bool {
+        if replica.is_full() {
+            return self.has_begun() || self.writes().next().is_some();
+        }
         !self.line.is_empty() && self.preface.is_written() || self.has_part_for(replica)
     }
 
@@ -65,6 +74,7 @@ impl HugeWrites {
         !self.preface.is_written()
             && (self.last_parts.len() < PARTS_UNDER_WAY || self.last_parts[0] <= replica.commit().index)
             && !replica.is_short_of_segments()
+            && !replica.is_full()
     }
 
     /// Whether a trim unit would come between a preface and its entry.
@@ -72,12 +82,19 @@ impl HugeWrites {
         self.preface.rounds() > 0
     }
 
-    /// The one that the batch which now begins is to execute. A write that came at or before `too_old` has been told of a
-    /// timeout. It is dropped unless its preface has begun, since on a slow disk no attempt would ever get further.
-    pub fn begin_turn(&mut self, too_old: Option<Time>) -> Option<Huge> {
+    /// The one that the batch which now begins is to execute. A write that has been told of a
+    /// timeout is dropped unless its preface has begun, since on a slow disk no attempt would ever get further.
+    pub fn begin_turn(&mut self, cx: &mut Context) -> Option<Huge> {
+        self.are_disks_full = cx.replica.is_full();
+        if self.are_disks_full && self.has_begun() {
+            cx.out.discard(std::mem::take(&mut self.preface));
+        }
+        let too_old = cx.now.checked_sub(cx.config.call_timeout());
         let is_too_old = |it: &mut Huge| matches!(it, Huge::Write(work) if Some(work.arrived) <= too_old);
         while !self.has_begun() && self.line.pop_front_if(is_too_old).is_some() {}
-        let first = self.line.pop_front_if(|_| self.preface.is_written())?;
+        let may_go = |it: &Huge| !self.are_disks_full || matches!(it, Huge::Write(_));
+        let place = self.line.iter().position(may_go).filter(|_| self.preface.is_written())?;
+        let first = self.line.remove(place)?;
         self.turn = Some(first.name());
         Some(first)
     }
@@ -91,6 +108,9 @@ impl HugeWrites {
     pub fn judge(&mut self, name: Name, effects: &Effects, before: &Store, most_bytes: u64) -> Verdict {
         if effects.bulk_bytes() <= most_bytes {
             return Verdict::Stands(None);
+        }
+        if self.are_disks_full {
+            return if let Name::Write(_) = name { Verdict::Stands(None) } else { Verdict::Waits };
         }
         if self.turn == Some(name) {
             let abridged = self.preface.abridge(effects, before);
