@@ -45,7 +45,7 @@ Each row is one run, on a machine with a load of about 90 on 32 cores.
 
 - **We took small entries to be enough.** Parts at full speed outran the job that prepares segments. The leader then made one itself, stalled for over 3 s, and lost its place twice in 69 s. Each successor began anew.
   Now a part waits while the log has less than half a segment of room and the next is being prepared.
-- **Parts went on while disks were full.** They would have used up the last room, which trims need, where the whole entry had been refused at no cost. We found that by reading, and a script confirmed it.
+- **Parts went on while disks were full.** They would have used up the last room, which trims need, where the whole entry had been refused at no cost. We found that by reading, and a tester on real processes.
 - **We expected it to cure [S911](bugs/s911-a-huge-revision-beside-a-full-account.md).** It halves what a watch of such a deletion takes, but the events are still held whole.
 
 ## What it costs
@@ -55,4 +55,5 @@ Each row is one run, on a machine with a load of about 90 on 32 cores.
 - A leader that fails takes its progress with it, and its parts stay in the log as waste.
 - A trim unit grows by the writes that come during a preface.
 - A file of changes, or of writes that were set aside, can begin after a preface. `caulk backup list --deleted` and `caulk aside` then give only the number of those keys. A restore needs no part.
+- If every copy of a part is lost, the plan of `caulk recover` lists and counts only the keys that the entry writes out. That is still open.
 - Until `caulk finalize`, entries are as they were.

@@ -28,7 +28,7 @@ Step 5 answered 88,000 of 142,000 a second for 950,000 leases of 20 s. No stream
 
 - **The line is kept where it is harmless.** A renewal ages only from when it enters the node. So each node admits only so many at once: 4,096 at first, fewer while answers are 125 ms older than they are without a crowd, and more while they are not.
   A fixed number would not do. While commits age, a lease's first renewal after an election takes 2 s, and thousands must be under way, so a crowd then gets [all the room at once](bugs/h1803-renewals-take-two-turns-after-an-election.md).
-- **Leases outlast that line.** A member tells the leader how long renewals wait there, and the leader ends leases that much later. [A limit of 30 s](bugs/w2020-a-short-wait-hides-a-long-one.md#the-limit-of-30-s) was later removed. It goes by [the longest wait that any has lately told of](bugs/w2020-a-short-wait-hides-a-long-one.md). The notice is a renewal of lease 0, whose margin is the wait.
+- **Leases outlast that line.** A member tells the leader how long renewals wait there, and the leader ends leases that much later. [A limit of 30 s](bugs/w2020-a-short-wait-hides-a-long-one.md#the-limit-of-30-s) was later raised to two minutes. It goes by [the longest wait that any has lately told of](bugs/w2020-a-short-wait-hides-a-long-one.md). The notice is a renewal of lease 0, whose margin is the wait.
   A leader of 0.3 answers that there is no such lease, so no format changes. Only renewals that succeeded can cause a notice, and only on a member that is full or answers 1,000 a second.
   Nor does the time count in which a stream [waits for its client to read](bugs/h1800-a-slow-reader-puts-off-every-lease.md).
 - **No stream ends for lack of room.** It waits, and its repeats join each other.

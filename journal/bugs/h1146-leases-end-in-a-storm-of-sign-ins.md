@@ -16,7 +16,8 @@ It looks there only once the call has a thread, or guesses would become cheap. W
 **What that left.** With 400 different users, 378 leases still ended. Each must be verified once. More threads would let a stranger's guesses take more of a shared machine.
 
 **Second fix.** A right password that has waited for over half a second counts like [a waiting renewal](../renewals-under-overload.md): its member tells the leader, who ends leases that much later. Clients may give up and
-try again, so the member tells of the whole time since its line formed, up to 30 s, if that is longer. A wrong password tells of nothing. Of 400 leases with different passwords, 329 ended before, and none after.
+try again, so the member tells of the whole time for which callers have been giving up, to at most 30 s, if that is longer.
+We first counted from when the line formed, and a tester showed that a few clients with a stale password then put off every lease by 30 s. A wrong password tells of nothing. Of 400 leases with different passwords, 329 ended before, and none after.
 
 **Its cost.** A dead holder's lock lasts longer by that wait. A client that counts its lease down by its own clock, as etcd's Go client does, can still give it up. Clients that keep giving up for over 30 s can still lose theirs.
 

@@ -26,8 +26,12 @@ In the last run over a hundredth of the renewals waited for more than the 30 s b
 
 ## The limit of 30 s
 
-That limit was meant to keep a flood from holding a dead holder's lock for ever. But any limit ends a lease whose renewal was sent in time, which is a wrong answer, and a late lock is not. So it has been removed.
-A member tells only of renewals that really wait, in lines that are bounded and move. A word still holds for at most 10 s, so locks are released that soon after an overload.
+That limit keeps a flood from holding a dead holder's lock for ever. But it also ends a lease whose renewal was sent in time, which is a wrong answer, and a late lock is not.
 
-The cost is that a dead holder's lock lasts longer by the longest wait, however long that is. To spare such locks, a member would have to say whose renewals wait, and it does not know that of those which it has yet to read.
+**We removed it,** reasoning that a member tells only of real waits in bounded lines. A tester showed that to be wrong. A stream that is never read to its end seems to have waited since it began, so one busy client kept every lock
+for as long as it liked. Many such streams can also make the real wait as long as they like.
+
+**It is now two minutes,** which is enough for a million leases at the lowest rate in the table. Of that, at most 30 s may be the guess of how long a request lay unread. A word holds for at most 10 s, so locks are released that soon after an overload.
+
+**What is left.** A renewal that waits for longer can still lose its lease, and a flood can put off a dead holder's by two minutes. To cure both, a member would have to say whose renewals wait, and it does not know that of those which it has yet to read.
 The script has a story in which a renewal waits for a minute. The trial in the table was not repeated.

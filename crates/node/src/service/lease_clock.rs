@@ -17,6 +17,9 @@ use std::time::Duration;
 const LONGEST_TICK: Duration = Duration::from_secs(30);
 /// A leader that ends leases later than this is too slow for them, and may make way like any other.
 const LONGEST_BACKLOG: Duration = Duration::from_secs(60);
+/// Leases are ended at most this much later because renewals wait, or a flood of them could keep a dead holder's lock for hours.
+/// It is enough to renew a million leases at the lowest rate that was measured.
+const LONGEST_WAIT_OF_RENEWALS: Duration = Duration::from_secs(120);
 /// For so many slacks a member's word of how long holders wait there holds. It repeats it several times in each.
 const WAIT_HOLDS_FOR: u32 = 4;
 /// And for this part of the wait besides, since a member that is far behind may be slow to repeat it.
@@ -100,9 +103,8 @@ impl LeaseClock {
         self.owed += gain - std::mem::replace(&mut self.gain, gain);
     }
 
-    /// There is no limit to `wait`, since any would end a lease whose renewal has been sent. A member's lines are bounded, and
-    /// it speaks only while they move.
     pub fn handle_renewals_wait(&mut self, wait: Duration) {
+        let wait = wait.min(LONGEST_WAIT_OF_RENEWALS);
         let until = self.reading + WAIT_HOLDS_FOR * self.slack + LONGEST_HOLD.min(wait / WAIT_HOLDS_DIVISOR);
         while self.renewals_waits.pop_back_if(|(earlier, _)| *earlier <= wait).is_some() {}
         if self.renewals_waits.back().is_none_or(|&(_, longer_until)| longer_until < until) {

@@ -18,7 +18,7 @@ const LEAST_TIME_LEFT: Duration = Duration::from_secs(60);
 const PATIENCE_FOR_A_TOKEN: Duration = Duration::from_millis(300);
 /// The shortest lease has 2 s, and is renewed when a third of that has passed.
 const HARMLESS_WAIT: Duration = Duration::from_millis(500);
-/// Clients that give up and try again have waited since the line formed. One that never ends must not keep a dead holder's lock for ever.
+/// Clients that give up and try again have waited longer than any one call shows. Endless retries must not keep a dead holder's lock for ever.
 const LONGEST_RETRYING: Duration = Duration::from_secs(30);
 
 type Header = Option<pb::ResponseHeader>;
@@ -55,9 +55,9 @@ pub async fn authenticate(
     if !backend.caller.hasher.verify(&backend.account, password, &hash).await? {
         return Err(failed);
     }
-    // Those behind it may hold leases, and cannot renew them yet. A stranger's guess says nothing, or it could put off every lease.
+    // Those behind it may hold leases, and cannot renew them yet. A wrong guess tells of no wait.
     if let Some(wait) = Some(joined_line.elapsed()).filter(|&wait| wait > HARMLESS_WAIT) {
-        let with_retries = backend.caller.hasher.busy_for().min(LONGEST_RETRYING);
+        let with_retries = backend.caller.hasher.retried_for().min(LONGEST_RETRYING);
         tell_of_wait(&node.handle, node.caller.credential.clone(), wait.max(with_retries));
     }
     // etcd's Go client signs in again for each stream. A new token is a write, which may take W, and its leases would run out

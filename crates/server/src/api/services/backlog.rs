@@ -20,6 +20,8 @@ const LONGEST: usize = 1 << 16;
 const WAITING_BYTES: usize = 60;
 /// The node shares this thread.
 const READ_AT_A_TIME: usize = 256;
+/// A stream that is never read to its end would otherwise seem to have waited since it began.
+const LONGEST_UNREAD: Duration = Duration::from_secs(30);
 
 pub struct Renewal {
     pub lease: Answer<i64>,
@@ -59,7 +61,8 @@ impl Backlog {
 
     /// Call it whenever the stream is polled, also while no renewal can begin.
     pub fn read(&mut self, context: &mut Context) {
-        let sent_at = *self.behind_since.get_or_insert_with(|| Instant::now() - self.held_up);
+        let now = Instant::now() - self.held_up;
+        let sent_at = now - LONGEST_UNREAD.min(now - *self.behind_since.get_or_insert(now));
         for _ in 0..READ_AT_A_TIME {
             let has_room =
                 self.waiting.len() < LONGEST && self.account.has_room(Resource::RequestBytes, WAITING_BYTES);
@@ -122,4 +125,14 @@ async fn repeats_join_a_renewal_that_waits_in_a_long_backlog() {
         answers[lease.unwrap() as usize] += count;
     }
     assert_eq!(answers, [10; 1000]);
+}
+
+#[tokio::test]
+async fn a_stream_that_is_always_ahead_has_not_waited_since_it_began() {
+    let [account, _] = crate::admission::two_sources();
+    let mut backlog = Backlog::new(futures_util::stream::iter((0..).map(Ok)).boxed(), account);
+    let before = Instant::now();
+    backlog.behind_since = Some(before - 10 * LONGEST_UNREAD);
+    let next = backlog.poll_next(&mut Context::from_waker(std::task::Waker::noop()));
+    assert!(matches!(next, Poll::Ready(Some(renewal)) if renewal.sent_at >= before - LONGEST_UNREAD));
 }

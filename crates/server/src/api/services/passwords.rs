@@ -23,11 +23,13 @@ const MAX_PASSWORD_BYTES: usize = 72;
 /// A hash that a client brings may cost this much, about a second, even if the node's own cost less.
 const MAX_FOREIGN_COST: u32 = 14;
 const MAX_MATCHES: usize = 256;
+/// A caller who has given up is taken to be trying again for this long.
+const RETRIES_WITHIN: Duration = Duration::from_secs(15);
 
 /// Digests of passwords together with the hashes that they have just matched, oldest first. When a member stops, hundreds of
 /// clients may bring the same one. These are quick hashes, so they are kept only until no password waits any more.
-/// The time is when the first of them began to wait.
-struct Matches(Mutex<VecDeque<[u8; 32]>>, Instant);
+#[derive(Default)]
+struct Matches(Mutex<VecDeque<[u8; 32]>>);
 
 impl Matches {
     fn verify(&self, password: &[u8], hash: &str) -> bcrypt::BcryptResult<bool> {
@@ -52,11 +54,25 @@ pub struct Hasher {
     threads: Arc<Semaphore>,
     /// The calls that are under way own it.
     matches: Mutex<Weak<Matches>>,
+    /// Of the callers who have lately given up: when the first came, and when the last left.
+    given_up: Mutex<Option<(Instant, Instant)>>,
+}
+
+/// A caller since that time. One that is dropped has given up.
+struct Waiting<'a>(&'a Hasher, Instant);
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        let mut given_up = self.0.given_up.lock();
+        let earlier = given_up.filter(|(_, last)| last.elapsed() < RETRIES_WITHIN);
+        *given_up = Some((earlier.map_or(self.1, |(first, _)| first.min(self.1)), Instant::now()));
+    }
 }
 
 impl Hasher {
     pub fn new(cost: u32) -> Hasher {
-        Hasher { cost, threads: Arc::new(Semaphore::new(HASHING_THREADS)), matches: Mutex::default() }
+        let (matches, given_up) = Default::default();
+        Hasher { cost, threads: Arc::new(Semaphore::new(HASHING_THREADS)), matches, given_up }
     }
 
     pub async fn hash(&self, account: &Arc<Account>, password: Bytes) -> Answer<PasswordHash> {
@@ -70,26 +86,28 @@ impl Hasher {
     /// Takes as long when there is no hash to match, so that the time does not tell which users exist.
     pub async fn verify(&self, account: &Arc<Account>, password: Bytes, hash: &PasswordHash) -> Answer<bool> {
         let (hash, cost) = (String::from_utf8_lossy(&hash.0).into_owned(), self.cost);
-        let matches = self.matches();
+        let (matches, waiting) = (self.matches(), Waiting(self, Instant::now()));
         // A known password waits for a thread too. Otherwise the wait alone would show a guess to be wrong, at no cost.
-        self.run(account, move || {
+        let verified = self.run(account, move || {
             matches.verify(&password, &hash).unwrap_or_else(|_| {
                 std::hint::black_box(hash_password(&password, cost));
                 false
             })
-        })
-        .await
+        });
+        let is_right = verified.await;
+        std::mem::forget(waiting);
+        is_right
     }
 
-    /// For how long there has always been a password to verify.
-    pub fn busy_for(&self) -> Duration {
-        self.matches.lock().upgrade().map_or(Duration::ZERO, |matches| matches.1.elapsed())
+    /// For how long callers may have been giving up and trying again.
+    pub fn retried_for(&self) -> Duration {
+        let lately = self.given_up.lock().filter(|(_, last)| last.elapsed() < RETRIES_WITHIN);
+        lately.map_or(Duration::ZERO, |(first, _)| first.elapsed())
     }
 
     fn matches(&self) -> Arc<Matches> {
         let mut current = self.matches.lock();
-        let matches =
-            current.upgrade().unwrap_or_else(|| Arc::new(Matches(Mutex::default(), Instant::now())));
+        let matches = current.upgrade().unwrap_or_default();
         *current = Arc::downgrade(&matches);
         matches
     }
@@ -155,12 +173,11 @@ mod tests {
         for (password, hash) in [("wrong", &hash), ("wrong", &hash), ("secret", &another)] {
             assert!(!hasher.verify(&account, password.into(), hash).await.unwrap());
         }
+        assert_eq!(hasher.retried_for(), Duration::ZERO, "nobody has given up yet");
         let busy = hasher.threads.acquire_many(HASHING_THREADS as u32).await;
         assert!(hasher.verify(&account, "secret".into(), &hash).now_or_never().is_none());
-        let later = Instant::now() - of_a_waiting_call.1;
-        assert!(hasher.busy_for() >= later);
+        assert!(hasher.given_up.lock().is_some());
         drop((busy, of_a_waiting_call));
-        assert_eq!(hasher.busy_for(), Duration::ZERO);
         assert!(hasher.matches().0.lock().is_empty());
     }
 
