@@ -50,7 +50,7 @@ Each row is one run, on a machine with a load of about 90 on 32 cores.
 
 ## What it costs
 
-- A large lease ends later, by the time to store its names. Eight parts may be uncommitted, so while commits must age, 128 MB take about 32 s. That was not measured.
+- A large lease ends later, by the time to store its names. Eight parts may be uncommitted, so a preface is slow while commits must age. With two of five down, a tester's deletion of 40 MB took 13.0 s, and 2.8 s before. A lease of 5 s with 100 MB ended after 33 s. No put took over 2.2 s.
 - Other writes wait for both executions, which take about a second each at two million keys.
 - A leader that fails takes its progress with it, and its parts stay in the log as waste.
 - A trim unit grows by the writes that come during a preface.
