@@ -32,8 +32,12 @@ ruined bytes past blank space. Outside a blackout, it then counts as perhaps hav
 | Count those bytes in `acked_at_most` | A torn write looks the same. A disk that had dropped syncs would then no longer be caught, and blackouts would more often need a new era |
 | **Tell of them apart, for row 4 alone** | Chosen |
 
-A write that fills no whole block is not counted, and we had listed that as a remainder. But it takes a jump to the middle of a batch, which does not happen. A jump goes to a commit, and a leader commits
-only its own batches, which it sends whole. The oracle now demands that every commit ends on a block boundary. A forced recovery can keep half a batch, but only the next leader's first entry follows that, and it holds no write.
+**What is left.** A write that fills no whole block is not counted. That takes a jump to the middle of a batch, and no later batch.
+
+We thought that this could not happen, since a jump goes to a commit and a leader sends its batches whole, and had the oracle demand that every commit ends on a block boundary. About 1,500 seeds passed, and then seed 21 of `unruly` did not.
+A follower that is killed in the middle of a write keeps the intact part, acknowledges it, and can complete a quorum with that. So a member can jump to such a commit, in the moment before the rest of the batch is committed.
+
+No start can find that write in a recycled block, where the old header before it still counts as blank. Two cures are left, and neither was tried. A leader could commit only the ends of its batches. Or a jump could zero its block up to the jump's end.
 
 **Tests.** Script `regressions/old_metadata_hides_no_write_after_a_jump`, `with_a_lone_copy_a_write_past_blank_space_counts_though_no_header_is_left`, and a test of row 4.
 Planted bugs `a-lone-copy-hides-a-jump` and `bytes-past-a-hole-are-a-tear`.

@@ -18,4 +18,6 @@ The voters reported a certain loss, and `caulk recover --accept-loss` gave the w
 
 **Cost.** Beside a keeper that never returns, a real loss shows as a wait for it, until `caulk recover` names the loss. If the keeper's whole machine is dead, the command needs `--gone`.
 
+**What is left.** A keeper whose machine is up, and whose process has yet to start, counts as stopped, as a voter does. `--accept-loss` then gives up its writes, after the plan has said that they may be lost. So it does for a keeper on an empty directory.
+
 **Test.** The script `keepers/w3000_a_slow_ordinary_keeper_is_waited_for`, and the planted bug `a-silent-keeper-is-taken-for-stopped`.

@@ -1349,7 +1349,7 @@ The round trip of 1 s has moved to `a_majority_with_long_syncs_is_given_most_of_
 ## The excuses under the default
 
 Five of about 8,300 seeds under `--after-blackout report` were excused for a lost write: harsh 932002425, and usual 912000444, 912001378, 912001990 and 912002026. All five ran the old program throughout, at version 3, where the rule has not begun.
-But the excuse did not say so. These changes have had no second reading.
+But the excuse did not say so. A second reader found that none of these changes widens an excuse for a lost write. The one for seed 932003685 was wider than it had to be. It now needs a listed keeper that has never known a commit.
 
 | Check | Change |
 |---|---|
@@ -1359,7 +1359,7 @@ But the excuse did not say so. These changes have had no second reading.
 | Bytes past a hole | **Stricter.** They excuse a refusal only outside a blackout, and only beyond every commit that a voter knows. The excuse has its own name and ceiling, and is tried last. `hides_an_end_past_a_hole` is counted with it, and is still not held to the commit |
 | Ceilings | **New** for `aftermath`, and for the fixed seeds under the default |
 | A segment's name | The oracle took a recycled segment's origin for its directory's id. It now reads the id |
-| Every commit ends on a block boundary | **New.** The fix of L2041 rests on that |
+| Every commit ends on a block boundary | **Added, and taken out again.** Seed 21 of `unruly` showed that it is no rule of the protocol. It had been the argument that [L2041](../bugs/l2041-a-lone-copy-hid-the-writes-after-a-jump.md) leaves nothing, so that remainder is among the known issues |
 
 Four harsh seeds failed by the oracle's fault. Each change accepts a refusal that was right, and none excuses a lost write. Their scripts are in `regressions`.
 
@@ -1374,6 +1374,7 @@ Two more seeds failed while these changes were tried. Both changes are **looser,
 - Usual 31350086 met [K3](../bugs/k03-a-loss-that-may-be-none.md): the only copy of a node's metadata named an entry that it had rightly cut. The oracle now counts that with the entries that were finished and are gone. K3's script still fails, by that excuse.
 - Harsh 953000099, with `--keepers always`, demanded that two of a trio resume although one had an unreadable last entry of which no running node had a copy. The third may have had that, aged and committed. The demand now needs a copy of all that was ruined.
 
+The simulator tells `caulk recover` that a keeper which is down has a closed port, even if it has no power. Only a script with a frozen keeper meets the new refusal, since seeds and chaos never do.
 The simulated operator names every keeper in `--gone`, and now also those that were removed, which an old disk may still list. Three seeds in 900 had failed for that.
 
 Since [W3000](../bugs/w3000-a-slow-ordinary-keepers-writes-were-given-up.md), `caulk-lab chaos` names its keepers in `--gone`, and the audit names those that it has switched off. Both then demand what they did before.

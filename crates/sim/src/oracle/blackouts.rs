@@ -3,7 +3,8 @@
 use super::{Oracle, Written};
 use crate::nodes::{NodeId, NodeSet};
 use crate::outcome::Excuse;
-use caulk_consensus::Outage;
+use crate::setup::address;
+use caulk_consensus::{Member, Outage};
 use std::time::Duration;
 
 impl Oracle {
@@ -27,8 +28,11 @@ impl Oracle {
         // A majority whose keepers have stopped too may have dropped a commit just as well, whatever else is amiss.
         let is_unvouched = |voters| self.why_refuse().is_some() && self.is_unvouched(voters);
         // A keeper that no leader has reached yet looks just like one that was wiped.
-        let is_a_keeper_blank =
-            !self.keepers_that(|it| it.harmed_at.is_some() || !it.knows_a_commit).is_empty();
+        let configurations = self.possible_configurations();
+        let is_listed =
+            |keeper| configurations.iter().any(|it| it.keeper(Member::at(&address(keeper))).is_some());
+        let is_a_keeper_blank = self.keepers_that(|it| !it.knows_a_commit).iter().any(is_listed)
+            || !self.keepers_that(|it| it.harmed_at.is_some()).is_empty();
         sets.any(|(voters, unnamed)| {
             (!unnamed.is_empty() || is_a_keeper_blank)
                 && (is_unvouched(voters) || self.is_blackout(voters, proven.except(unnamed)))

@@ -18,7 +18,7 @@ pub struct KeeperHistory {
     pub end: EntryId,
     /// The same without what it has had only a note of, and so may forget with its run.
     pub synced_end: EntryId,
-    /// It knew of a commit when it was last seen.
+    /// It has ever known of a commit.
     pub knows_a_commit: bool,
     /// The highest that the end has ever been, and the racks that it has been in since.
     reached: (TermIndex, Vec<Option<String>>),
@@ -52,7 +52,7 @@ impl Oracle {
     ) -> Check {
         let known = self.keepers.entry(keeper).or_default();
         (known.end, known.counts) = (seen.end, status.counts);
-        known.knows_a_commit = seen.commit != EntryId::GENESIS;
+        known.knows_a_commit |= seen.commit != EntryId::GENESIS;
         let held = tail.iter().flat_map(|it| it.entries.ranges()).map(|range| range.last);
         let synced = held.chain([seen.commit]).max_by_key(EntryId::term_index).unwrap_or_default();
         known.synced_end = std::cmp::min_by_key(synced, seen.end, EntryId::term_index);
