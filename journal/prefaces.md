@@ -55,5 +55,5 @@ Each row is one run, on a machine with a load of about 90 on 32 cores.
 - A leader that fails takes its progress with it, and its parts stay in the log as waste.
 - A trim unit grows by the writes that come during a preface.
 - A file of changes, or of writes that were set aside, can begin after a preface. `caulk backup list --deleted` and `caulk aside` then give only the number of those keys. A restore needs no part.
-- If every copy of a part is lost, the plan of `caulk recover` lists and counts only the keys that the entry writes out. That is still open.
+- If every copy of a part is lost, the plan of `caulk recover` cannot list that part's keys, as it cannot those of any lost entry. At first it then left out those of all parts, which a tester found.
 - Until `caulk finalize`, entries are as they were.

@@ -188,6 +188,19 @@ impl Effects {
         self.with_runs(runs.into_iter())
     }
 
+    /// The keys that they put or delete, except those that only a part names which `read` cannot give.
+    pub fn readable_keys(&self, mut read: impl FnMut(LogOffset) -> Option<Effects>) -> Vec<Bytes> {
+        let key = |(record, _): &(Record, PrevVersion)| Bytes::copy_from_slice(record.key());
+        let (mut keys, mut omitted) = (Vec::from_iter(self.changes.iter().map(key)), self.omitted.clone());
+        omitted.sort_by_key(|omission| omission.first.part);
+        for of_a_part in omitted.chunk_by(|a, b| a.first.part == b.first.part) {
+            let omitted = of_a_part.iter().map(|&omission| Omission { after: 0, ..omission }).collect();
+            let listed = Effects { omitted, ..self.without_changes() }.complete(&mut read);
+            keys.extend(listed.iter().flat_map(|effects| &effects.changes).map(key));
+        }
+        keys
+    }
+
     /// Puts the deletions of each omission in their place.
     fn with_runs(
         &self,

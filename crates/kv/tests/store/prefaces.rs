@@ -118,3 +118,15 @@ fn a_reader_that_began_after_the_preface_is_told_how_much_it_lacks() {
     assert!(cluster.log.values().all(|payload| parts.decode(payload).unwrap() == cluster.read(payload)));
     assert_eq!(PartsSeen::default().decode(last_entry(&cluster)).unwrap().omitted_deletions(), 2);
 }
+
+#[test]
+fn a_lost_part_hides_only_its_own_keys() {
+    let (mut cluster, command) = (Cluster::new(), Command::Op(delete("k", "l")));
+    (0..10).for_each(|n| _ = cluster.op(put(&format!("k{n}"), "")));
+    let lost = cluster.end;
+    write_preface(&mut cluster, &command, 1);
+    cluster.run(&command).unwrap();
+    let read = |offset| Effects::decode(&cluster.log[&offset]).ok().filter(|_| offset != lost);
+    let keys = Effects::decode(last_entry(&cluster)).unwrap().readable_keys(read);
+    assert_eq!(keys, ["k0", "k2", "k3", "k4", "k5", "k6", "k7", "k8", "k9"]);
+}

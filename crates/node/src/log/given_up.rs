@@ -107,10 +107,9 @@ impl Open {
                     Content::Data(payload) => Effects::decode(&payload).ok(),
                     _ => None,
                 };
-                let effects = effects.clone().complete(read_part).unwrap_or(effects);
                 shows_authentication |= effects.shows_authentication();
                 access.extend(effects.changed_access());
-                keys.extend(effects.changes().iter().map(|(record, _)| Bytes::copy_from_slice(record.key())));
+                keys.extend(effects.readable_keys(read_part));
             }
         }
         let bytes = ranges.iter().map(EntryRange::bytes).sum();
