@@ -100,3 +100,8 @@ An idle spare had 25 MB, and took 1.5% of a core in redialling. After 30 refusal
 - A spare that dies between the old voter's removal and its own promotion leaves four voters and a dead learner. The alerts say so, and a person must plan.
 - The spare's own machine cannot be held during its heal.
 - Spares are no scrape targets and no endpoints, so a healed voter is neither until the next plan. No check compares a blank spare's settings or certificate with the lock.
+
+## Following the runbook
+
+The runbook's steps for a dead machine, a heal, a blackout, a restore, a new authority, separate authorities and a lost lock were followed by a script on 15 machines, with users, TLS and both revocation lists. The units ran under a small supervisor, and not under systemd. The steps for a restore
+were followed on the old site, without shipping. That found [H3111](bugs/h3111-a-spare-keeper-refuses-a-newer-leader.md), and that the steps for a new authority left out `peer-crl-file`.

@@ -13,4 +13,5 @@ With TLS it checks that against the members that it knows, and it knew none.
 
 **Cost.** One small message to each peer for each card, until one has answered.
 
-**Test.** `the_spare_keeper_counts_under_a_leader_that_has_joined_since_it_was_started`.
+**Test.** [`h3111_a_spare_keeper_refuses_a_newer_leader`](../../bug-tests/fixed/h3111_a_spare_keeper_refuses_a_newer_leader.py). It first lets the spare run for half a minute. Two earlier tests passed without the fix,
+probably because a young spare still dials often, so that some link comes up after it has joined.

@@ -1392,6 +1392,9 @@ A reading of release 0.4 named three more looser checks of losses and refusals, 
 Eight programs moved to `bug-tests/fixed`: H2710, H2712, H2714, H2716, W2717, W2718, W2719 and W2740. Five of them now wait longer for the right outcome, 90 s or 30 s, since a busy machine must not fail them.
 Without their fixes that outcome never comes.
 
+`a_heal_stops_at_a_change_that_somebody_else_has_made` demanded that a voter's heal waits for a keeper that is leaving, which is [H3113](../bugs/h3113-a-voter-dies-while-a-keeper-is-leaving.md).
+It now demands that it waits for a change of voters, and that a keeper's heal waits for the leaving keeper.
+
 "A backup may be slow, but not be missed", in `deploy/alerts-test.yml`, gives its two clusters a target each. Without one they would now be gone ([W3110](../bugs/w3110-four-alerts-stayed-silent.md)).
 
 ## After huge deletions got prefaces

@@ -150,7 +150,11 @@ impl<'a> Survey<'a> {
             leader.keepers.iter().any(|on| on.leaving && on.address == self.lock.peer_url(it))
         });
         let old = match self.missing(leader, &cluster.members) {
-            _ if !self.has_a_newcomer(name, leader) => cluster.keepers.iter().find(is_leaving),
+            _ if !self.has_a_newcomer(name, leader) => {
+                // That removal waits for the silent voter, which must get the turn.
+                let is_stuck = self.victim(name, &cluster.members, None).is_some();
+                cluster.keepers.iter().find(is_leaving).filter(|_| !is_stuck)
+            }
             Some(_) if spare.is_some_and(|it| self.is_overdue(name, it)) => None,
             gone => gone.or_else(|| self.victim(name, &cluster.members, spare)),
         };
@@ -200,8 +204,9 @@ impl<'a> Survey<'a> {
         {
             return Err(Hindrance::other_members());
         }
-        if leader.change.is_some() || leader.keepers.iter().any(|it| it.leaving) {
-            return Err(Hindrance::for_now("a change of members is under way"));
+        let under_way = || Err(Hindrance::for_now("a change of members is under way"));
+        if leader.change.is_some() {
+            return under_way();
         }
         let voter = match cluster.spare_voter().filter(is_listed) {
             Some(spare) => Some(self.under_way(name, leader, spare)?),
@@ -210,8 +215,11 @@ impl<'a> Survey<'a> {
             }
             None => None,
         };
-        // A keeper is removed only while every voter answers, so the voters come first.
+        // A keeper's removal begins and ends only while every voter answers, so the voters come first.
         let silent_voter = self.victim(name, &cluster.members, cluster.spare_voter());
+        if leader.keepers.iter().any(|it| it.leaving) && voter.is_none() && silent_voter.is_none() {
+            return under_way();
+        }
         let begin = |old: Option<&'a Member>| old.filter(|it| is_worrying(it)).map(|it| (it, Step::Begin));
         let next = voter
             .or(begin(silent_voter))

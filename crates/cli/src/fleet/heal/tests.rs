@@ -8,7 +8,9 @@ use super::{Round, metrics};
 use crate::fleet::rolls::Rolls;
 use crate::fleet::settings::ThisProgram;
 use caulk_fleet::{Consent, FleetFile, Founding, Lock, Member, Selection, Stage};
-use caulk_node::{Contact, Damage, KeeperStatus, MemberKind, MemberStatus, State, Status, Tenure};
+use caulk_node::{
+    ChangeStep, Contact, Damage, KeeperStatus, MemberKind, MemberStatus, State, Status, Tenure,
+};
 use std::collections::BTreeMap;
 
 const FILE: &str = "racks: {a: 'a[01-99]', b: 'b[01-99]', c: 'c[01-99]'}
@@ -404,7 +406,12 @@ fn the_lead_is_not_moved_into_a_larger_rack() {
 #[test]
 fn a_heal_stops_at_a_change_that_somebody_else_has_made() {
     let (mut world, _) = before(Step::Remove);
-    world.leader("x").keepers[0].leaving = true;
+    world.leader("x").change = Some(ChangeStep::Announce);
+    world.waits("x", "a change of members is under way");
+
+    let mut world = self::world();
+    world.kill(&world.lock.clusters["x"].keepers[0].clone());
+    world.leader("x").keepers[1].leaving = true;
     world.waits("x", "a change of members is under way");
 
     let (mut world, old) = before(Step::Remove);
@@ -507,4 +514,14 @@ fn without_a_leader_a_heal_is_written_down_only_if_the_spare_has_a_log_or_the_ol
     let cluster = world.lock.clusters.get_mut("x").unwrap();
     cluster.members.push(Member { replaces: Some(old.machine.clone()), ..cluster.spares.remove(0) });
     assert!(is_recorded(&world, ""));
+}
+
+/// H3113.
+#[test]
+fn a_keepers_removal_that_waits_for_a_dead_voter_does_not_hold_up_its_heal() {
+    for step in [Step::Begin, Step::Remove] {
+        let (mut world, _) = before(step);
+        world.leader("x").keepers[0].leaving = true;
+        assert_eq!(world.next("x"), Ok(Some(step)));
+    }
 }

@@ -110,23 +110,3 @@ fn a_unit_is_to_be_restarted_on_a_new_directory_only_if_its_cluster_does_without
     }
     Ok(())
 }
-
-/// H3111.
-#[test]
-fn the_spare_keeper_counts_under_a_leader_that_has_joined_since_it_was_started() -> Result<()> {
-    let fleet = &Fleet::found("c: {}")?;
-    let (trial, before, spares) = (&fleet.trial, fleet.roll("c")?, fleet.machines("c", "spares"));
-    let first = fleet.list("c", "members").iter().find(|it| it["rank"] == 1);
-    let (first, keeper) =
-        (first.and_then(|it| it["machine"].as_str()).context("no rank")?, fleet.machines("c", "keepers")[0]);
-    let _healer = fleet.start("fleet heal --watch 500ms")?;
-    trial.order(&format!("power-off {first}"))?;
-    fleet.comes_to("c", &before.clone().with(0, first, spares[0]))?;
-    // The healer gives the lead to the heir of the first rank.
-    poll(PATIENCE, || fleet.leader("c").filter(|it| it.name == spares[0]))
-        .context("the spare does not lead")?;
-    trial.order(&format!("power-off {keeper}"))?;
-    fleet.comes_to("c", &before.with(0, first, spares[0]).with(2, keeper, spares[1]))?;
-    let ready = poll(PATIENCE, || fleet.leader("c").filter(|it| it.keepers.iter().all(|it| it.is_ready())));
-    ready.map(drop).context("a keeper does not count")
-}
