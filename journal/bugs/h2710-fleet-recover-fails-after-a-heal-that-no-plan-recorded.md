@@ -9,10 +9,12 @@
 (`Lock::flags`), and among the silent endpoints (`recover` in `fleet/recover.rs`).
 
 **Fix.** A change of voters that has ended in any log is never undone, so `plan` and `apply` now record a heal on a follower's word. But a follower may be older than the lock, and list a former member
-whose ports the new spare has. That looks like a heal in the other direction, and would drop a real voter. So the spare must answer with a log in its own directory, or whoever is dropped must be
+whose ports the new spare has. That looks like a heal in the other direction, and would drop a real voter. So the spare must answer with a log in its own directory, or both it and whoever is dropped must be
 retired as dead. A move that has ended is recorded likewise, if the cluster has no leader.
 
-**Cost.** None is known.
+A first fix asked only that whoever is dropped be retired. A test of it showed that a stale follower then made a blank spare a voter in the lock, in the place of a dead one that the cluster still had.
+
+**What is left.** That can still happen if the spare on those ports is retired as dead too, and only the stale follower answers. The cluster then has a dead member that the lock lacks, which must be removed by hand.
 
 **Tried.** Mending only the first count gave a second refusal.
 

@@ -8,6 +8,9 @@
 
 **Fix.** A reply in which a keeper refuses entries does not count as an answer in the leader's `contact`. So its silence dates from the failure. The protocol's own view of the keeper is unchanged.
 
-**Cost.** A keeper that is full counts as silent too, since its replies look the same. The healer asks it, finds a disk that works, and leaves it. `CaulkNotHealed` fires if that lasts.
+A full keeper's replies look the same. A test of the first fix showed that such a keeper, which is never replaced, then stood in the queue before a dead one for good, and made its rack look dark.
+So the healer asks a keeper that refuses entries, and takes it for silent only if it reports a bad disk.
 
-**Test.** [`h2716_a_keeper_whose_disk_has_failed_is_never_healed`](../../bug-tests/fixed/h2716_a_keeper_whose_disk_has_failed_is_never_healed.py).
+**Cost.** One more question in each round for such a keeper. `/status` shows a full keeper's `contact` as silent.
+
+**Test.** [`h2716_a_keeper_whose_disk_has_failed_is_never_healed`](../../bug-tests/fixed/h2716_a_keeper_whose_disk_has_failed_is_never_healed.py), and [`h2716_a_full_keeper_keeps_a_dead_one_from_being_healed`](../../bug-tests/fixed/h2716_a_full_keeper_keeps_a_dead_one_from_being_healed.py).

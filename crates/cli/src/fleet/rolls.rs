@@ -36,16 +36,18 @@ impl From<Status> for Word {
 impl Word {
     /// Whether the change from `before` to `after` may be written down. A change of voters that has ended in any log is never undone.
     /// But a follower's log may be older than the lock, and list a former member whose ports a spare has now. So the newcomer itself
-    /// must have a log, or a person must have given up whoever is dropped.
+    /// must have a log, or a person must have given up both it and whoever is dropped.
     fn proves(&self, before: &Cluster, after: &Cluster, is_given_up: impl Fn(&Member) -> bool) -> bool {
         let is_among = |list: &[&Member], member: &Member| {
             list.iter().any(|it| (&it.machine, &it.dir) == (&member.machine, &member.dir))
         };
         let [before, after] = [before, after].map(|it| Vec::from_iter(it.settled().chain(&it.keepers)));
         let with_a_log = Vec::from_iter(&self.with_a_log);
+        let new = after.iter().filter(|it| !is_among(&before, it));
+        let dropped = before.iter().filter(|it| !is_among(&after, it));
         self.status.takes_writes
-            || after.iter().any(|it| !is_among(&before, it) && is_among(&with_a_log, it))
-            || before.iter().all(|it| is_among(&after, it) || is_given_up(it))
+            || new.clone().any(|it| is_among(&with_a_log, it))
+            || new.chain(dropped).all(|it| is_given_up(it))
     }
 }
 

@@ -65,9 +65,14 @@ impl<'a> Survey<'a> {
         for (name, member) in
             founded(lock).flat_map(|(name, it)| it.everyone().map(move |member| (name, member)))
         {
-            let (contact, leader) = (survey.contact(name, member), survey.leader(name));
+            let (leader, address) = (survey.leader(name), lock.peer_url(member));
+            // A keeper whose disk has failed still shows that its machine has power.
+            let mut keepers = leader.iter().flat_map(|it| &it.keepers);
+            let runs = keepers.any(|it| it.address == address && it.answers == Some(true));
+            let contact =
+                survey.contact(name, member).map(|it| Contact { answers: it.answers || runs, ..it });
             let tally = survey.machines.entry(&member.machine).or_default();
-            tally.is_held |= leader.is_some_and(|it| it.held.contains(&lock.peer_url(member)));
+            tally.is_held |= leader.is_some_and(|it| it.held.contains(&address));
             tally.silent += usize::from(contact.is_some_and(|it| !it.answers));
             if let Some(Contact { answers: true, for_ms }) = contact {
                 (tally.heard, tally.longest_heard_ms) = (tally.heard + 1, tally.longest_heard_ms.max(for_ms));

@@ -1,18 +1,35 @@
 //! What the members say of themselves. That can only hold a step back, and is read after the leader's word on which the step depends.
 
 use super::cases::{Case, Step, Survey};
+use crate::asker::Asker;
 use crate::fleet::apply::check_free;
 use crate::fleet::census::{Seen, ask, has_a_bad_disk, is_beside, see};
+use crate::fleet::rolls::{Rolls, Word};
 use crate::fleet::work::{Hindrance, Work};
-use caulk_fleet::Member;
+use caulk_fleet::{Lock, Member};
 use caulk_node::{MemberKind, State, Status};
 use caulk_server::proto::caulk::{VerifyRequest, disk_client::DiskClient};
+use futures_util::future::join_all;
 use std::time::{Duration, Instant};
 use tonic::Code;
 
 /// For a reading that does not get on. The scrubber may first leave the disk to a member that is starting.
 const PATIENCE: Duration = Duration::from_secs(120);
 const PAUSES: [Duration; 2] = [Duration::from_millis(50), Duration::from_secs(2)];
+
+/// A leader calls a keeper silent that refuses entries, and cannot tell why it does. One that is only full is never replaced, and so
+/// must not stand in the queue before the dead.
+pub async fn excuse_full_keepers(asker: &Asker, lock: &Lock, rolls: &mut Rolls) {
+    let excuse = async |(name, word): (&String, &mut Word)| {
+        for record in word.status.keepers.iter_mut().filter(|it| it.answers == Some(true)) {
+            let Some(contact) = record.contact.as_mut().filter(|it| !it.answers) else { continue };
+            let mut keepers = lock.clusters[name].keepers.iter();
+            let Some(keeper) = keepers.find(|it| lock.peer_url(it) == record.address) else { continue };
+            contact.answers = !ask(asker, lock, name, keeper).await.is_ok_and(|own| has_a_bad_disk(&own));
+        }
+    };
+    join_all(rolls.0.iter_mut().map(excuse)).await;
+}
 
 /// Fails unless nothing but the turns stands in the way of the case's step.
 pub async fn examine<'a>(
@@ -90,7 +107,7 @@ pub fn check(survey: &Survey, case: &Case, heard: &[(&Member, &Status)]) -> Resu
         // Once a voter or a keeper has gone, there is nothing left to spare it.
         if step != Step::Finish && own(old).is_some_and(|it| !has_a_bad_disk(it)) {
             return wait(format!(
-                "{} runs, and has a disk that works. Check its network and its free space, and read its log",
+                "{} runs, and has a disk that works. Check its network, and read its log",
                 old.machine
             ));
         }

@@ -107,6 +107,7 @@ impl HealArgs {
         let renewed = rolls.renewed(&work.asker, &lock).await;
         let earlier = std::mem::replace(rolls, renewed);
         rolls.enter_in(&mut lock);
+        evidence::excuse_full_keepers(&work.asker, &lock, rolls).await;
         spells.note(rolls);
         let (lock, mut round) = (&lock, Round::default());
         let survey = Survey::new(lock, rolls, spells);

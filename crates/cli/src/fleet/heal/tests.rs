@@ -492,28 +492,30 @@ fn a_machine_that_is_alone_in_its_rack_is_healed() {
 
 /// H2710.
 #[test]
-fn without_a_leader_a_heal_is_written_down_only_if_the_spare_has_a_log_or_the_old_voter_is_given_up() {
+fn without_a_leader_a_heal_is_written_down_only_if_the_spare_has_a_log_or_both_are_given_up() {
     let (mut world, old) = before(Step::Remove);
     let (address, leader) = (world.lock.peer_url(&old), world.leader("x"));
     leader.members.retain(|it| it.address != address);
     leader.members.iter_mut().for_each(|it| it.kind = MemberKind::Voter);
     leader.takes_writes = false;
-    let is_recorded = |world: &World, given_up: &str| {
+    let is_recorded = |world: &World, given_up: &[&str]| {
         let mut lock = world.lock.clone();
-        let healed = world.rolls.record_in(&mut lock, |host| host == given_up);
+        let healed = world.rolls.record_in(&mut lock, |host| given_up.contains(&host));
         assert_eq!(healed.is_empty(), lock == world.lock);
         healed == ["x"] && lock.clusters["x"].on(&old.machine).is_none()
     };
-    assert!(!is_recorded(&world, "") && is_recorded(&world, &old.machine));
+    let spare = world.lock.clusters["x"].spare_voter().unwrap().machine.clone();
+    assert!(!is_recorded(&world, &[&old.machine]) && !is_recorded(&world, &[&spare]));
+    assert!(is_recorded(&world, &[&old.machine, &spare]));
     world.rolls.0.get_mut("x").unwrap().with_a_log = world.lock.clusters["x"].members.clone();
-    assert!(!is_recorded(&world, ""));
+    assert!(!is_recorded(&world, &[]));
     world.rolls.0.get_mut("x").unwrap().with_a_log = world.lock.clusters["x"].spares.clone();
-    assert!(is_recorded(&world, ""));
+    assert!(is_recorded(&world, &[]));
 
     // A plan has meanwhile made the same move.
     let cluster = world.lock.clusters.get_mut("x").unwrap();
     cluster.members.push(Member { replaces: Some(old.machine.clone()), ..cluster.spares.remove(0) });
-    assert!(is_recorded(&world, ""));
+    assert!(is_recorded(&world, &[]));
 }
 
 /// H3113.
