@@ -10,6 +10,7 @@
 
 **What was not chosen.** To record silence in the log would change a format. A new leader's own links say nothing of a member that only it could not reach.
 
-**Cost.** Only a healer that keeps running knows the sum. It misses an answer that falls between its last look and an election, and still asks the member itself before each step.
+**Cost.** Only a healer that keeps running knows the sum. It misses an answer that falls between its last look and an election. The first fix put no bound on that gap, so a healer that had been paused added up
+two separate absences, as a test of it showed. The sum now begins anew after a gap of a tenth of `after`.
 
 **Test.** `silence_adds_up_under_changing_leaders_until_one_hears_the_member`, on made-up answers.

@@ -14,6 +14,7 @@ A learner that never stops reading would load the disks of those that are meant 
 
 **What is left.** Damage to every copy after the spare has passed that place is as if it had come after the removal. A spare that runs 0.4 cannot be asked, and is trusted as before.
 
-**Cost.** The spare reads its log twice, and the healer's round waits for the second reading.
+**Cost.** The spare reads its log twice, and the healer's round waits for the second reading, asking ten times a second. At first it asked every 2 s, and healers that were started every few seconds
+then kept beginning the reading anew before any had seen it end.
 
 **Test.** `the_old_voter_stays_if_every_other_copy_is_damaged_after_the_spares_reading`.

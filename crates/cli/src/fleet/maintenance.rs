@@ -80,7 +80,7 @@ impl Machines {
     pub async fn release(self, scope: &Scope) -> Result<Exit> {
         let lock = scope.read_lock()?;
         let work = self.work.begin(&lock)?;
-        let lock = with_heals(&work.asker, lock).await;
+        let lock = with_heals(&work.asker, lock, &BTreeSet::new()).await;
         let parts = self.parts(&lock, scope)?;
         let release = async |part: &Part<'_>| {
             work.note(part.name, work.patiently(async || part.release(&work).await).await)?;
@@ -101,7 +101,7 @@ impl HoldArgs {
         let foundings = Foundings::beside(&scope.lock)?;
         let lock = scope.read_lock()?;
         let work = self.machines.work.begin(&lock)?;
-        let lock = with_heals(&work.asker, lock).await;
+        let lock = with_heals(&work.asker, lock, &BTreeSet::new()).await;
         let (mut parts, machines) = (self.machines.parts(&lock, scope)?, self.machines.names(&lock)?);
         let mut vacancies = Vacancies::new(&lock, &machines);
         // A later lock may move any cluster here, until the holds are in force. So this comes last.

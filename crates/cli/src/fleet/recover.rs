@@ -52,6 +52,9 @@ pub struct RecoverArgs {
 struct Review {
     /// By cluster.
     plans: BTreeMap<String, Summary>,
+    /// The machines that were named, so that the plans are carried out on the same view of the members.
+    #[serde(default)]
+    without: BTreeSet<String>,
 }
 
 /// The least first.
@@ -95,16 +98,25 @@ impl RecoverArgs {
     pub async fn run(self, scope: &Scope) -> Result<Exit> {
         let lock = scope.read_lock()?;
         let work = Work::new(&self.reach, &lock)?;
-        let lock = with_heals(&work.asker, lock).await;
-        match self.plan.as_ref().filter(|_| self.accept_loss) {
-            Some(path) => carry_out(&work, &lock, scope, &read_review(path)?).await,
-            None => self.review(&work, &lock, scope).await,
+        let review = self.plan.as_deref().filter(|_| self.accept_loss).map(read_review).transpose()?;
+        let named = self.without.as_ref().map(|names| lock.machines_named(names)).transpose();
+        let named = named.map_err(|cause| anyhow!(Misuse(cause)))?.unwrap_or_default();
+        let gone = review.as_ref().map_or(&named, |it| &it.without);
+        let lock = with_heals(&work.asker, lock, gone).await;
+        match &review {
+            Some(review) => carry_out(&work, &lock, scope, review).await,
+            None => self.review(&work, &lock, scope, named).await,
         }
     }
 
-    async fn review(&self, work: &Work<'_>, lock: &Lock, scope: &Scope) -> Result<Exit> {
-        let named = self.without.as_ref().map(|names| lock.machines_named(names)).transpose();
-        let mut gone = named.map_err(|cause| anyhow!(Misuse(cause)))?.unwrap_or_default();
+    async fn review(
+        &self,
+        work: &Work<'_>,
+        lock: &Lock,
+        scope: &Scope,
+        without: BTreeSet<String>,
+    ) -> Result<Exit> {
+        let mut gone = without.clone();
         let dead = lock.machines.iter().filter(|(_, machine)| machine.retired == Some(Retirement::Dead));
         gone.extend(dead.map(|(name, _)| name.clone()));
         // Only an earlier review may be replaced.
@@ -115,7 +127,8 @@ impl RecoverArgs {
         let plan = async |seen: &Seen<'_>| {
             Some((seen.name.clone(), work.note(seen.name, propose(work, seen, &gone).await)?))
         };
-        let review = Review { plans: join_all(stopped.map(plan)).await.into_iter().flatten().collect() };
+        let review =
+            Review { plans: join_all(stopped.map(plan)).await.into_iter().flatten().collect(), without };
         let mut costs = BTreeMap::<Cost, Vec<&String>>::new();
         review.plans.iter().for_each(|(name, plan)| costs.entry(Cost::of(plan)).or_default().push(name));
         let line = |(cost, names): (&Cost, &Vec<&String>)| {

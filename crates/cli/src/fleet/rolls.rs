@@ -2,14 +2,14 @@
 //!
 //! A heal changes no file, so a command that relies on the lock first brings its own copy up to date with these answers.
 
-use super::census::{ask, best_informed, is_beside};
+use super::census::{ask, best_informed, is_beside, lists};
 use super::holds::founded;
 use crate::asker::Asker;
-use caulk_fleet::{Cluster, Founding, Lock, Member, Roll};
+use caulk_fleet::{Cluster, Founding, Lock, Member, Retirement, Roll};
 use caulk_node::{MemberKind, Status};
 use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 /// How long a leader may take to confirm a heal that its followers tell of. That is time for a few elections.
@@ -34,7 +34,7 @@ impl From<Status> for Word {
 }
 
 impl Word {
-    /// Whether the change from `before` to `after` may be written down. A change of voters that has ended in any log is never undone.
+    /// Whether the change from `before` to `after` can be relied on. A change of voters that has ended in any log is never undone.
     /// But a follower's log may be older than the lock, and list a former member whose ports a spare has now. So the newcomer itself
     /// must have a log, or a person must have given up both it and whoever is dropped.
     fn proves(&self, before: &Cluster, after: &Cluster, is_given_up: impl Fn(&Member) -> bool) -> bool {
@@ -60,7 +60,8 @@ impl Rolls {
     /// The same for a command that writes the heals down, and must not miss one because the lead is just moving.
     pub async fn confirmed(asker: &Asker, lock: &Lock) -> Rolls {
         let (mut rolls, began) = (Rolls::of_healed(asker, lock).await, Instant::now());
-        while rolls.record_in(&mut lock.clone(), |_| false).len() < rolls.enter_in(&mut lock.clone()).len()
+        while rolls.record_in(&mut lock.clone(), |_| false).len()
+            < rolls.record_in(&mut lock.clone(), |_| true).len()
             && began.elapsed() < CONFIRMATION
         {
             tokio::time::sleep(PAUSE).await;
@@ -80,12 +81,17 @@ impl Rolls {
         Some(&self.0.get(cluster)?.status)
     }
 
-    /// For a copy of the lock that is not kept: enters the heals that have ended by anybody's word, and returns their clusters.
-    pub fn enter_in(&self, lock: &mut Lock) -> Vec<String> {
-        self.record_in(lock, |_| true)
+    /// Records the heals that are proven, and returns their clusters. The machines that `lock` retires as dead are given up, and so are those named `gone`.
+    pub fn enter_in(&self, lock: &mut Lock, gone: &BTreeSet<String>) -> Vec<String> {
+        let dead = lock
+            .machines
+            .iter()
+            .filter(|(name, it)| it.retired == Some(Retirement::Dead) || gone.contains(*name));
+        let hosts = BTreeSet::from_iter(dead.map(|(_, it)| it.host.clone()));
+        self.record_in(lock, |host| hosts.contains(host))
     }
 
-    /// The same for those that are proven. `is_given_up` says whether a person has declared a host dead.
+    /// The same, where `is_given_up` says that of a host.
     pub fn record_in(&self, lock: &mut Lock, is_given_up: impl Fn(&str) -> bool) -> Vec<String> {
         let mut healed = Vec::new();
         for (name, word) in &self.0 {
@@ -109,9 +115,9 @@ impl Rolls {
     }
 }
 
-/// `lock`, with the heals that it has missed.
-pub async fn with_heals(asker: &Asker, mut lock: Lock) -> Lock {
-    Rolls::of_healed(asker, &lock).await.enter_in(&mut lock);
+/// `lock`, with the heals that it has missed. A person has given up the machines that are `gone`.
+pub async fn with_heals(asker: &Asker, mut lock: Lock, gone: &BTreeSet<String>) -> Lock {
+    Rolls::of_healed(asker, &lock).await.enter_in(&mut lock, gone);
     lock
 }
 
@@ -132,6 +138,9 @@ async fn word_of(asker: &Asker, lock: &Lock, name: &str, last: Option<&Status>) 
             Some(answer) => heard.extend(answer),
             None => {
                 let status = best_informed(heard.iter().map(|(_, it)| it))?.clone();
+                if let Some(spare) = cluster.spare_keeper().filter(|it| lists(&status, &lock.peer_url(it))) {
+                    heard.extend(own(spare).await);
+                }
                 return Some(Word {
                     status,
                     with_a_log: heard.into_iter().filter_map(|(it, _)| it).collect(),

@@ -69,7 +69,9 @@ impl Apply {
         let work = self.work.begin(&first)?;
         let (rolls, mut healed) = (Rolls::confirmed(&work.asker, &first).await, 0);
         let current = match first.is_healed() {
-            true => change_lock(&scope.lock, |lock| healed = rolls.record_in(lock, |_| false).len())?,
+            true => {
+                change_lock(&scope.lock, |lock| healed = rolls.enter_in(lock, &Default::default()).len())?
+            }
             false => first.clone(),
         };
         let (mut left, began) = (census(&work.asker, &current, scope).await, Instant::now());

@@ -15,7 +15,8 @@ use tonic::Code;
 
 /// For a reading that does not get on. The scrubber may first leave the disk to a member that is starting.
 const PATIENCE: Duration = Duration::from_secs(120);
-const PAUSES: [Duration; 2] = [Duration::from_millis(50), Duration::from_secs(2)];
+/// Shorter than between two rounds, or another healer would ask for the next reading before this one has seen its own end.
+const PAUSE: Duration = Duration::from_millis(100);
 
 /// A leader calls a keeper silent that refuses entries, and cannot tell why it does. One that is only full is never replaced, and so
 /// must not stand in the queue before the dead.
@@ -64,7 +65,7 @@ pub async fn examine_afresh<'a>(
         answer => Ok(Some(answer?.into_inner().scrub_passes)),
     };
     let passes = work.call_on(seen, spare, verify).await?;
-    let (began, mut progress) = (Instant::now(), (0, Instant::now()));
+    let mut progress = (0, Instant::now());
     while let Some(passes) = passes {
         let own = ask(&work.asker, survey.lock, name, spare).await.map_err(|error| {
             Hindrance::for_now(format!("the spare on {} does not answer: {error}", spare.machine))
@@ -78,7 +79,7 @@ pub async fn examine_afresh<'a>(
         if !own.damage.is_empty() || own.counters.scrub_passes < passes || progress.1.elapsed() > PATIENCE {
             return Err(unverified(&case));
         }
-        tokio::time::sleep((began.elapsed() / 4).clamp(PAUSES[0], PAUSES[1])).await;
+        tokio::time::sleep(PAUSE).await;
     }
     Ok(examine(work, survey, case).await?.1)
 }

@@ -106,9 +106,9 @@ impl HealArgs {
         let mut lock = read_lock(scope)?;
         let renewed = rolls.renewed(&work.asker, &lock).await;
         let earlier = std::mem::replace(rolls, renewed);
-        rolls.enter_in(&mut lock);
+        rolls.enter_in(&mut lock, &BTreeSet::new());
         evidence::excuse_full_keepers(&work.asker, &lock, rolls).await;
-        spells.note(rolls);
+        spells.note(rolls, &lock, Instant::now());
         let (lock, mut round) = (&lock, Round::default());
         let survey = Survey::new(lock, rolls, spells);
         let is_selected = |name: &String| scope.selection().takes(lock, name);

@@ -4,9 +4,13 @@
 //! One that has just started knows less, and only waits longer for that.
 
 use crate::fleet::rolls::Rolls;
+use caulk_fleet::Lock;
 use caulk_node::{Contact, Status};
 use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
+/// Anything may have happened between the last look and the next election. So that may take only this part of `after`.
+const GAPS_IN_AFTER: u32 = 10;
 /// The times in one status are not all read at the same instant.
 const SLACK_MS: u64 = 100;
 
@@ -19,6 +23,7 @@ struct Spell {
     /// What the leader of `term` last said.
     contact: Contact,
     term: u32,
+    at: Instant,
     /// How long it had been so under the leaders before that.
     earlier_ms: u64,
 }
@@ -31,19 +36,23 @@ pub fn contacts(leader: &Status) -> impl Iterator<Item = (&String, Contact)> {
 }
 
 impl Spells {
-    pub fn note(&mut self, rolls: &Rolls) {
+    pub fn note(&mut self, rolls: &Rolls, lock: &Lock, now: Instant) {
+        let longest_gap = Duration::from_secs(lock.heal.map_or(0, |it| it.after_s)) / GAPS_IN_AFTER;
         for leader in rolls.0.values().map(|it| &it.status).filter(|it| it.takes_writes) {
             let age = contacts(leader).find(|it| *it.0 == leader.address).map_or(0, |it| it.1.for_ms);
             for (address, contact) in contacts(leader) {
-                let earlier_ms = match self.0.get(address).filter(|it| it.contact.answers == contact.answers)
-                {
+                let goes_on = |last: &&Spell| {
+                    let unseen = (now - last.at).saturating_sub(Duration::from_millis(contact.for_ms));
+                    last.contact.answers == contact.answers && unseen <= longest_gap
+                };
+                let earlier_ms = match self.0.get(address).filter(goes_on) {
                     // This leader has heard it since its election.
                     _ if !contact.answers && contact.for_ms + SLACK_MS < age => 0,
                     Some(last) if last.term != leader.term => last.earlier_ms + last.contact.for_ms,
                     Some(last) if last.contact.for_ms <= contact.for_ms => last.earlier_ms,
                     _ => 0,
                 };
-                self.0.insert(address.clone(), Spell { contact, term: leader.term, earlier_ms });
+                self.0.insert(address.clone(), Spell { contact, term: leader.term, at: now, earlier_ms });
             }
         }
     }

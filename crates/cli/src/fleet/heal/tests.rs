@@ -11,7 +11,9 @@ use caulk_fleet::{Consent, FleetFile, Founding, Lock, Member, Selection, Stage};
 use caulk_node::{
     ChangeStep, Contact, Damage, KeeperStatus, MemberKind, MemberStatus, State, Status, Tenure,
 };
+use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
 const FILE: &str = "racks: {a: 'a[01-99]', b: 'b[01-99]', c: 'c[01-99]'}
 tls: {ca: a, cert: c, key: k}
@@ -457,12 +459,13 @@ fn a_member_whose_disk_hangs_is_replaced_and_such_a_spare_is_not_used() {
 #[test]
 fn silence_adds_up_under_changing_leaders_until_one_hears_the_member() {
     let (mut world, old) = before(Step::Begin);
+    let now = Cell::new(Instant::now());
     let lead_for_a_while = |world: &mut World, answers, for_ms| {
         world.rolls.0.values_mut().for_each(|it| it.status.term += 1);
         world.hear("", true, LONG / 3);
         world.hear(&old.machine, answers, for_ms);
         // Another round under the same leader adds nothing.
-        (0..2).for_each(|_| world.spells.note(&world.rolls));
+        (0..2).for_each(|_| world.spells.note(&world.rolls, &world.lock, now.get()));
         world.next("x") == Ok(Some(Step::Begin))
     };
     for heard in [(true, 1), (false, 1)] {
@@ -472,6 +475,9 @@ fn silence_adds_up_under_changing_leaders_until_one_hears_the_member() {
         assert!(!lead_for_a_while(&mut world, heard.0, heard.1));
     }
     assert_eq!([(); 3].map(|()| lead_for_a_while(&mut world, false, LONG / 3)), [false, false, true]);
+    // The healer has been paused, and the member may have served meanwhile.
+    now.set(now.get() + Duration::from_millis(LONG));
+    assert!(!lead_for_a_while(&mut world, false, LONG / 3));
     // No leader has yet led for long.
     let other = world.lock.clusters["y"].members.iter().find(|it| it.rank != 1).unwrap().clone();
     world.leader("y").address = world.lock.peer_url(&other);
@@ -507,6 +513,9 @@ fn without_a_leader_a_heal_is_written_down_only_if_the_spare_has_a_log_or_both_a
     let spare = world.lock.clusters["x"].spare_voter().unwrap().machine.clone();
     assert!(!is_recorded(&world, &[&old.machine]) && !is_recorded(&world, &[&spare]));
     assert!(is_recorded(&world, &[&old.machine, &spare]));
+    // L3114: nor does a command that only reads the lock believe more.
+    assert!(world.rolls.enter_in(&mut world.lock.clone(), &[spare.clone()].into()).is_empty());
+    assert_eq!(world.rolls.enter_in(&mut world.lock.clone(), &[spare, old.machine.clone()].into()), ["x"]);
     world.rolls.0.get_mut("x").unwrap().with_a_log = world.lock.clusters["x"].members.clone();
     assert!(!is_recorded(&world, &[]));
     world.rolls.0.get_mut("x").unwrap().with_a_log = world.lock.clusters["x"].spares.clone();

@@ -54,7 +54,7 @@ impl StatusArgs {
         loop {
             // An `apply` may be changing it meanwhile.
             let mut lock = scope.read_lock()?;
-            let healed = Rolls::of_healed(&work.asker, &lock).await.enter_in(&mut lock);
+            let healed = Rolls::of_healed(&work.asker, &lock).await.enter_in(&mut lock, &BTreeSet::new());
             let clusters = census(&work.asker, &lock, scope).await;
             ensure!(!clusters.is_empty(), Misuse("--only selects no member".into()));
             let mut causes = causes(&clusters, &healed);
