@@ -10,10 +10,18 @@ from plumbing.power import need
 f = Healing(three_racks(4), {"billing": {"keepers": 0}})
 f.plan()
 hung = next(machine for machine, record in f.machines().items() if record["rank"] == 5)
+other = next(it for it in f.machines() if it != hung)
+
+
+def is_replaced() -> bool:
+    members = f.call(other, "/status").get("members", [])
+    return {it["name"] for it in members if it["kind"] == "voter"} == {*f.machines(), f.spare()["machine"]} - {hung}
+
+
+# Nothing in here may end the program, which would leave the disk frozen.
 with f.founded_with_a_hung_disk(hung):
-    others = [it for it in f.machines() if it != hung]
-    need(until(lambda: f.put(others[0], "key")), "a write for the disk to hang on")
-    need(until(lambda: "for its disk" in f.status(f.machines()[hung]).get("detail", "")), "a hung voter that answers")
+    hangs = until(lambda: f.put(other, "key") and "for its disk" in f.status(f.machines()[hung]).get("detail", ""))
     f.start_healer()
-    is_healed = until(lambda: f.serving("voter") == {*others, f.spare()["machine"]}, 90)
+    is_healed = hangs and until(is_replaced, 90)
+need(hangs, "a hung voter that answers")
 judge(not is_healed, f"it is replaced: {is_healed}. The healer: {(DISK / 'healer.log').read_text()}")
