@@ -1,6 +1,6 @@
 # H1146: short leases end in a storm of sign-ins
 
-**Status: fixed.** A test of etcd's Go client found it. 0.2 has it too.
+**Status: open.** It is fixed for clients that wait for their sign-in, or share a few users. A test of etcd's Go client found it. 0.2 has it too.
 
 **How it shows.** 1,000 clients with passwords keep sessions of 5 s on five members, and a follower stops cleanly. In two runs on an overloaded machine, 191 and 143 sessions ended, and
 none without passwords. etcd 3.5.1 lost 906, at three times the load.
@@ -19,6 +19,14 @@ It looks there only once the call has a thread, or guesses would become cheap. W
 try again, so the member tells of the whole time for which callers have been giving up, to at most 30 s, if that is longer.
 We first counted from when the line formed, and a tester showed that a few clients with a stale password then put off every lease by 30 s. A wrong password tells of nothing. Of 400 leases with different passwords, 329 ended before, and none after.
 
-**Its cost.** A dead holder's lock lasts longer by that wait. A client that counts its lease down by its own clock, as etcd's Go client does, can still give it up. Clients that keep giving up for over 30 s can still lose theirs.
+**Its cost.** A dead holder's lock lasts longer by that wait. A client that counts its lease down by its own clock, as etcd's Go client does, can still give it up.
 
-**Tests.** `a_crowd_with_one_password_takes_each_thread_once_and_opens_nothing_else`, and `the_leader_is_told_how_long_a_right_password_has_waited_but_not_a_guess`.
+**What is left.** A storm of clients that give up and try again does not drain. Of 1,000 with a deadline of 5 s, about 150 got in at once, and two or three in the next 40 s. The others' leases then ended.
+Each call seems to get its thread just as its caller gives up. It stalled before the second fix too.
+
+**Tried.** A password that had waited for a thread nearly as long as the last caller who gave up stood aside, and the limit of 30 s was lifted. Of 1,000 clients with gRPC, 367 still never got in, and of 600 with JSON, 447. So that was undone.
+
+**Lead.** Nearly all tries were refused with `too many requests`. By reading, a sign-in holds its address's room in the node while it waits for a thread, so most of the line forms before that, where the trial did not look.
+It could give that room up meanwhile, and the newest could be served first.
+
+**Tests.** Expected to fail: [`h1146_leases_end_in_a_storm_of_sign_ins`](../../bug-tests/open/h1146_leases_end_in_a_storm_of_sign_ins.py). Of the fixes: `a_crowd_with_one_password_takes_each_thread_once_and_opens_nothing_else`, and `the_leader_is_told_how_long_a_right_password_has_waited_but_not_a_guess`.

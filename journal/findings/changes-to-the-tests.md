@@ -1402,7 +1402,8 @@ It now demands that it waits for a change of voters, and that a keeper's heal wa
 | Change | Why |
 |---|---|
 | The expected failure of H961 is replaced by the script `h961_writes_pass_a_huge_deletion` | It had one large put on a disk that hung for 15 s stand for a huge deletion. The new one ends a real lease whose names need 20 s |
-| The programs of H2730 and H1146 are deleted | Both depend on timing. That script and a unit test take their places. With patient clients, H1146's ended 329 leases before its fix, and none after |
+| The program of H2730 is deleted | It counts elections, which a stalled machine can cause too. A second reader saw it pass unchanged, once. **Looser:** that script narrows a link, so nothing tests a preface on slow disks, or its wait for segments |
+| The clients of H1146's program now give up after 5 s and try again | That is the case which stays open. With patient clients, 329 leases ended before the fix, and none after |
 | `a_lease_outlasts_the_wait_of_its_renewal` no longer demands that a lease ends within 30 s while renewals wait | That limit was the rest of W2020. **Looser** for a dead holder, whose lease must now end within two minutes, and within 11 s of the last word. Stricter for a live one, whose renewal may wait for a minute |
 | Seeds with the smallest I/O unit give a preface to any deletion of three keys | So that faults meet prefaces. The oracle demands each whole preface within its entry's trim unit |
 
