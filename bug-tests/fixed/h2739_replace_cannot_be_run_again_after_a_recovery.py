@@ -29,6 +29,16 @@ c.wipe(2, 3, 4)
 c.start(1, 2, 3, 4)
 need(until(lambda: c.state(1) == "lost"), "a report of loss")
 need(until(lambda: caulk("recover", endpoints(1, 2, 3, 4), "--accept-loss")[0]) and until(c.is_healthy), "a recovery")
+# While a voter is silent, an unknown name may be a slip for that one's.
+leader = c.leader()
+dead = next(n for n in (2, 3, 4) if n != leader)
+c.kill(dead)
+need(until(lambda: any(not (it.get("contact") or {"answers": True})["answers"] for it in c.status(c.leader())["members"])), "a silence")
+said = caulk("replace", "n55", *replace[2:], "--adopt", "--timeout=10s")[1]
+if "Added a learner" in said:
+    judge(True, f"with n{dead} dead, it says: {said}")
+c.start(dead)
+c.settle()
 said = caulk(*replace, "--timeout=10s")[1]
 if "--adopt" in said:
     said = caulk(*replace, "--adopt", "--timeout=10s")[1]

@@ -9,7 +9,7 @@ If that member is killed or paused, it moves on. By reading, `export` fails alik
 
 **Fix.** A call that has failed on one member for 5 s moves all calls to the next endpoint, and the watch follows. That is the same step by which the command first finds a member that answers. `export` shares it.
 
-A test of the fix under writes still ended 4 of 15 imports and 5 of 7 exports. There etcd let reads hang, or answered "context deadline exceeded". Both now count as failures that may pass, and no call gives up before every endpoint has been tried.
+A test of the fix under writes still ended 4 of 15 imports and 5 of 7 exports. There etcd let reads hang, or answered "context deadline exceeded". Both now count as failures that may pass, and no call gives up before every endpoint has been tried. That test's two cases then passed once each. No regression test stages them.
 
 **Cost.** The copy is verified again after each move, as after any broken connection. That is why a shorter failure, such as an election, causes none.
 

@@ -281,11 +281,12 @@ impl<D: Driver, C: MemberCalls<D::Endpoint>> Run<'_, D, C> {
     /// As after a `caulk recover` that dropped an earlier run's learner. If a member is silent, an unknown name is more likely a slip for its.
     async fn only_lacks_a_voter(&self, members: &[Listed]) -> bool {
         let is_short = members.iter().filter(|member| !member.is_learner).count().is_multiple_of(2);
-        is_short && self.seen_by_leaders().await.all(|member| member.contact.is_none_or(|it| it.answers))
+        let seen = Vec::from_iter(self.seen_by_leaders(STATUS_TIMEOUT).await);
+        is_short && !seen.is_empty() && seen.iter().all(|member| member.contact.is_none_or(|it| it.answers))
     }
 
-    async fn seen_by_leaders(&self) -> impl Iterator<Item = MemberStatus> {
-        let statuses = join_all(self.endpoints.iter().map(|at| self.driver.status(at, 2 * PAUSE))).await;
+    async fn seen_by_leaders(&self, timeout: Duration) -> impl Iterator<Item = MemberStatus> {
+        let statuses = join_all(self.endpoints.iter().map(|at| self.driver.status(at, timeout))).await;
         statuses.into_iter().flatten().filter(|node| node.role == Role::Leader).flat_map(|node| node.members)
     }
 
@@ -321,7 +322,8 @@ impl<D: Driver, C: MemberCalls<D::Endpoint>> Run<'_, D, C> {
     }
 
     async fn progress(&self) -> News {
-        let mut same = self.seen_by_leaders().await.filter(|member| member.address == self.options.new);
+        let mut same =
+            self.seen_by_leaders(2 * PAUSE).await.filter(|member| member.address == self.options.new);
         let unknown = News::Words("Waiting for the new member to catch up.".into());
         same.find_map(|member| member.lag_bytes).map_or(unknown, News::CatchingUp)
     }
