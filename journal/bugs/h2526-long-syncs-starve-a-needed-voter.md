@@ -30,16 +30,21 @@ Five real nodes, of which two were down, were offered 1,000 writes a second. The
 | 300 ms | 749 | 133 | 800 |
 | 500 ms | 710 | 56 | 328 |
 
-**The second row was a slow start, and had a third cause.** The queue took a probe for a batch, so it then admitted only 4 kB, and doubled that once in each round trip of 5 s. A probe now leaves the queue's size alone.
+**The second row was a slow start, and had two more causes.** The queue took a probe for a batch, and then admitted only 4 kB. And it doubled that only after a batch had left nothing at all, while a few writes always arrive as one is built.
+A probe now leaves the queue's size alone, and a batch that leaves under an eighth of its size counts as having taken all.
 These are the writes taken in a second, of 1,000, after each sync of the third voter began to take 1 s. Each row is one run on a busy machine.
 
 | Seconds | 0 to 15 | 15 to 30 | 30 to 45 | 45 to 90 |
 |---|---|---|---|---|
 | Release 0.4, with 2,800 timeouts | 148 | 1,148 | 868 | 1,069 |
 | Before | 272 | 130 | 353 | 986 |
-| A draft that never let the size fall | 278 | 224 | 976 | 1,003 |
+| The first of those alone | 273 | 157 | 418 | 945 |
+| Both | 273 | 211 | 993 | 1,002 |
 
 What is left of the gap is the time for which the leader drains its backlog and probes.
+
+In four more runs of six, the leader lost its majority just as the disk turned slow, and no write was taken for 22 to 24 s. That depends on the moment, probably on whether a save of the metadata is due. With the moment varied, 1a98dae7 showed it
+in one run of six. It is [H647](h647-very-slow-disks-outlast-promise-5.md)'s slow election.
 
 **What failed.**
 
@@ -58,4 +63,4 @@ What is left of the gap is the time for which the leader drains its backlog and 
 A disk that is both very slow and very narrow does worse: with syncs of 600 ms and 9 kB a second, pauses rose from 7 s to 31 s. Shortening the horizon by the last round trip did not cure that, and halved the rate at 1 s.
 With syncs of 2.2 s, a write outlasts its call whatever the leader does.
 
-**Tests.** [`a_third_voter_with_long_syncs_is_given_large_batches`](../../crates/sim/scripts/away/a_third_voter_with_long_syncs_is_given_large_batches), and the planted bugs `long-syncs-shrink-the-backlog`, `refusals-shrink-each-batch` and `a-probe-shortens-the-queue`.
+**Tests.** [`a_third_voter_with_long_syncs_is_given_large_batches`](../../crates/sim/scripts/away/a_third_voter_with_long_syncs_is_given_large_batches), and the planted bugs `long-syncs-shrink-the-backlog`, `refusals-shrink-each-batch` and `a-probe-shortens-the-queue`. The unit tests of `overload.rs` have the last cause.

@@ -46,7 +46,9 @@ impl Overload {
     /// A batch has `taken` so many bytes, and left others `queued`. Returns whether the queue is to be cut short.
     fn on_batch(&mut self, taken: usize, queued: usize, now: Time, config: &Config) -> bool {
         self.taken += taken;
-        self.batch_bytes = if queued == 0 { self.batch_bytes.max(taken * 2) } else { taken };
+        // A few writes arrive while a large batch is built.
+        let took_all = queued <= taken / 8;
+        self.batch_bytes = if took_all { self.batch_bytes.max(taken * 2) } else { taken };
         if queued == 0 {
             (self.bad_periods, self.emptied_at) = (0, self.emptied_at.or(Some(now)));
         }
@@ -170,6 +172,17 @@ mod tests {
             queued
         }));
         assert_eq!((verdicts, admitted), ([false, true], vec![2, 5, 11, 23, 47, 50, 50, 50]));
+    }
+
+    /// H2526.
+    #[test]
+    fn a_write_that_comes_while_a_batch_is_built_does_not_keep_the_queue_short() {
+        let (config, mut overload) = (Config::new("n1".into(), "n1".into(), Vec::new()), Overload::default());
+        overload.on_batch(1000, 900_000, 5000 * MS, &config);
+        overload.on_batch(1000, 900_000, 10_000 * MS, &config);
+        assert!(overload.on_batch(60_000, 900, 12_000 * MS, &config));
+        let is_refused = |ahead| overload.turns_away(ahead, 12_001 * MS, &config);
+        assert_eq!([120_000, 120_001].map(is_refused), [false, true]);
     }
 
     /// H2526. The queue would otherwise begin again from the probe's size, and double only once in each long round trip.
