@@ -131,7 +131,7 @@ Both fail at e3709ef8 and at 5d6fa5e9. Neither has a script.
 ## A recovering learner outgrew the stated disk
 
 While 0.5 was being written, `--climate rack --first-seed 69000126 --seeds 1` ended with "n6's files take up 1090048 bytes, where 478198 are stated". That node was a learner that was still recovering.
-The seed has no blackout. Nobody has traced it, so the fault may be the product's or the stated size's. It has no script, and seeds are drawn anew as the code changes.
+The seed has no blackout. Nobody has traced it, so the fault may be the product's or the stated size's. It has no script, and seeds are drawn anew as the code changes. It did not come back in 310 later seeds of `rack`.
 
 ## Four new seeds after the work on speed
 

@@ -1419,7 +1419,11 @@ The check "serves, and has not repaired" looked only at entries that a member's 
 and lists none.** Each must be filled when it serves, or be a commit that its disk has never held.
 
 **One case is looser.** A new directory must have a checkpoint for whatever it lacks when it first serves. In `usual` seed 912003244 a directory had been refilled as a learner, and so had had the state and all the log. It then lost power,
-skipped later commits like any other member, and voted. R9 allows that, and its old directory had never held those entries. So a directory now counts as new only until it has once lacked nothing.
+skipped later commits like any other member, and voted. R9 allows that, and its old directory had never held those entries. So a directory now counts as new only until it has once lacked nothing up to the commit at which its
+predecessor was emptied. A second reading added that bound.
+
+**So is a second.** In a `rack` seed, a power cut struck the write of an entry whose sync never returned, and damage then ruined it. The member had not acknowledged it, and later skipped it like any other commit. The oracle allowed that
+after a crash, and now also after a power loss, for entries beyond where the log ended when the member was last proven. That has had no second reading.
 
 ## Open bugs in `unruly`
 

@@ -92,6 +92,7 @@ impl World {
         }
         // R16: an ordinary keeper does not stand in without the power-safe one, so writes must only go on.
         let safe = self.running_keepers().filter(|it| self.status(it).is_some_and(|it| it.power_safe));
+        let safe = safe.filter(|it| self.listed_keepers().contains(it));
         let must_age = !safe.is_empty() && safe.except(self.useful_keepers()) == safe;
         let (limit, election) = (config.fsync_window * 3 / 4, config.election_timeout * 3);
         let few = self.rng.subset(self.setup.everyone(), self.setup.majority());

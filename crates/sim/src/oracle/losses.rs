@@ -141,9 +141,13 @@ impl Oracle {
                 known.ruined.push(entry.clone());
                 known.cut_short.retain(|&id| id != entry.id);
                 known.is_cut_short_unsorted = true;
-                known
-                    .cut_short
-                    .extend(Some(entry.id).filter(|id| !known.unproven && id.term_index() > known.reached));
+                // After a power loss there is no memo. It has answered only for what it had when it was last proven.
+                let answered_for = match known.unproven {
+                    false => Some(known.reached),
+                    true => Some(known.proven_end).filter(|_| !known.recovering),
+                };
+                let is_cut_short = answered_for.is_some_and(|end| entry.id.term_index() > end);
+                known.cut_short.extend(is_cut_short.then_some(entry.id));
             }
             let (dropped, destroyed) =
                 (fate.dropped || is_silent, fate.destroyed || is_damage || is_ambiguous);
@@ -196,7 +200,8 @@ impl Oracle {
             known.synced.clear();
         }
         if is_emptied {
-            (known.gone_with_directory, known.has_been_refilled) = (known.ruined.len(), false);
+            (known.gone_with_directory, known.unrefilled) =
+                (known.ruined.len(), Some(self.ledger.top().index));
         }
         // A copy is another directory, of which the memo knows nothing.
         known.memo_lost |= is_copy;
