@@ -33,6 +33,10 @@ A review of the code questioned these, and they were left as they are.
 - **Stock is renamed and emptied with no sync of the directory between.** A power cut can then leave a segment's name on a short file beyond the log's end. `trimming/a_power_cut_brings_back_stock_that_was_given_up`
   does that to all five voters, and they go on.
 
+## Transactions of unknown outcome under a small I/O unit
+
+With `--io-unit-bytes 16KiB` and members that restart, a quarter of the transactions that committed in a failover were answered with a timeout. With the default it was about 1%, as in 0.4. The search's limit of 256 units may be the cause. It was not traced.
+
 ## A needless gap in the revisions
 
 Rack seed 911004804 replays at c49639e3. Three lose power, and both survivors lack a checkpoint, so they survey too. Each takes a target, and is unproven until it has that. One of the three

@@ -161,7 +161,13 @@ pub fn scan(
     let listed_to = holdings.last().map_or(0, |range| range.last.end);
     let mut scan = Scan::new(holdings, short.iter().map(|span| span.end).fold(listed_to, Offset::max));
     let owed_from = metadata.map_or(0, |metadata| metadata.trim.end);
-    scan.search(segments, listed_to.max(owed_from)..segments.end(), depth);
+    // A jump is saved before any entry follows it. Those then lie behind blank space, at which a quick search gives up.
+    let unlisted_from = listed_to.max(owed_from);
+    let landed_at = metadata.map_or(0, |it| it.synced_to.end().end).max(unlisted_from);
+    for span in [unlisted_from..landed_at, landed_at..segments.end()].into_iter().filter(|it| !it.is_empty())
+    {
+        scan.search(segments, span, depth);
+    }
 
     // What was written since the metadata counts towards the newest bytes.
     let newest =
