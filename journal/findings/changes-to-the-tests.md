@@ -1374,6 +1374,8 @@ Two more seeds failed while these changes were tried. Both changes are **looser,
 - Usual 31350086 met [K3](../bugs/k03-a-loss-that-may-be-none.md): the only copy of a node's metadata named an entry that it had rightly cut. The oracle now counts that with the entries that were finished and are gone. K3's script still fails, by that excuse.
 - Harsh 953000099, with `--keepers always`, demanded that two of a trio resume although one had an unreadable last entry of which no running node had a copy. The third may have had that, aged and committed. The demand now needs a copy of all that was ruined.
 
+A second reader found that neither excuses a lost write, and that both are wider than the evidence forces. The first never checks that the entry was rightly cut. The second also lapses for a ruined entry of a stale term. Neither has been narrowed.
+
 The simulator tells `caulk recover` that a keeper which is down has a closed port, even if it has no power. Only a script with a frozen keeper meets the new refusal, since seeds and chaos never do.
 The simulated operator names every keeper in `--gone`, and now also those that were removed, which an old disk may still list. Three seeds in 900 had failed for that.
 

@@ -17,3 +17,8 @@ so it was no longer excused. The lead is to remember, also across a start, that 
 ## A missing checkpoint is repaired without a word
 
 If a stopped member's newest checkpoint is deleted, it fetches or writes another, but logs no warning, and `caulk_damage_found_total` stays 0. A flipped byte in the same file is reported. Release 0.4 does the same.
+
+## Disks that fill during a preface
+
+Three disks had about 25 MB of room when a deletion of 60 MB of names began its [preface](../prefaces.md). In 2 of 28 runs, small deletions then hung and a dead holder's lock stayed, until room was made. Disks that are full beforehand get no preface, and pass.
+Probably parts are in the leader's log before it hears that its followers are full, and all later entries queue behind them. The lead is to begin a preface only if a majority have room for all of it.

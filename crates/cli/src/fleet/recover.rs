@@ -228,6 +228,15 @@ async fn propose(work: &Work<'_>, seen: &Seen<'_>, gone: &BTreeSet<String>) -> R
     // A member or a keeper on an empty directory may only lack its mount, and its own disk may have every write.
     let Summary { moved, unheard_keepers, .. } = &proposal.summary;
     check_absent("the disk of ", moved.iter().chain(unheard_keepers.keys()).collect())?;
+    // Those whose word is missing may have taken a spare in, and a heal changes no file.
+    if !(moved.is_empty() && proposal.summary.absent.is_empty()) {
+        let if_silent = async |spare: &Member| {
+            let answer = super::census::ask(&work.asker, seen.lock, seen.name, spare).await;
+            answer.is_err().then(|| seen.lock.peer_url(spare))
+        };
+        let silent = join_all(seen.cluster.spares.iter().map(if_silent)).await;
+        check_absent("the spare on ", silent.iter().flatten().collect())?;
+    }
     Ok(proposal.summary)
 }
 

@@ -35,7 +35,7 @@ impl From<Status> for Word {
 
 impl Word {
     /// Whether the change from `before` to `after` can be relied on. A change of voters that has ended in any log is never undone.
-    /// But a follower's log may be older than the lock, and list a former member whose ports a spare has now. So the newcomer itself
+    /// But a follower's log may be older than the lock, and list a former member whose ports a spare has now. So each newcomer itself
     /// must have a log, or a person must have given up both it and whoever is dropped.
     fn proves(&self, before: &Cluster, after: &Cluster, is_given_up: impl Fn(&Member) -> bool) -> bool {
         let is_among = |list: &[&Member], member: &Member| {
@@ -45,9 +45,10 @@ impl Word {
         let with_a_log = Vec::from_iter(&self.with_a_log);
         let new = after.iter().filter(|it| !is_among(&before, it));
         let dropped = before.iter().filter(|it| !is_among(&after, it));
+        let unproven = Vec::from_iter(new.clone().filter(|it| !is_among(&with_a_log, it)));
         self.status.takes_writes
-            || new.clone().any(|it| is_among(&with_a_log, it))
-            || new.chain(dropped).all(|it| is_given_up(it))
+            || new.count() > 0 && unproven.is_empty()
+            || unproven.into_iter().chain(dropped).all(|it| is_given_up(it))
     }
 }
 
