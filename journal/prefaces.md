@@ -45,15 +45,15 @@ Each row is one run, on a machine with a load of about 90 on 32 cores.
 
 - **We took small entries to be enough.** Parts at full speed outran the job that prepares segments. The leader then made one itself, stalled for over 3 s, and lost its place twice in 69 s. Each successor began anew.
   Now a part waits while the log has less than half a segment of room and the next is being prepared.
-- **Parts went on while disks were full.** They would have used up the last room, which trims need, where the whole entry had been refused at no cost. We found that by reading, and a tester on real processes.
+- **Parts went on while disks were full.** They would have used up the last room, which trims need, where the whole entry had been refused at no cost. We found that by reading, and a test on real processes.
 - **We expected it to cure [S911](bugs/s911-a-huge-revision-beside-a-full-account.md).** It halves what a watch of such a deletion takes, but the events are still held whole.
 
 ## What it costs
 
-- A large lease ends later, by the time to store its names. Eight parts may be uncommitted, so a preface is slow while commits must age. With two of five down, a tester's deletion of 40 MB took 13.0 s, and 2.8 s before. A lease of 5 s with 100 MB ended after 33 s. No put took over 2.2 s.
+- A large lease ends later, by the time to store its names. Eight parts may be uncommitted, so a preface is slow while commits must age. With two of five down, a test's deletion of 40 MB took 13.0 s, and 2.8 s before. A lease of 5 s with 100 MB ended after 33 s. No put took over 2.2 s.
 - Other writes wait for both executions, which take about a second each at two million keys.
 - A leader that fails takes its progress with it, and its parts stay in the log as waste.
 - A trim unit grows by the writes that come during a preface.
 - A file of changes, or of writes that were set aside, can begin after a preface. `caulk backup list --deleted` and `caulk aside` then give only the number of those keys. A restore needs no part.
-- If every copy of a part is lost, the plan of `caulk recover` cannot list that part's keys, as it cannot those of any lost entry. At first it then left out those of all parts, which a tester found.
+- If every copy of a part is lost, the plan of `caulk recover` cannot list that part's keys, as it cannot those of any lost entry. At first it then left out those of all parts, which a test of the fix found.
 - Until `caulk finalize`, entries are as they were.

@@ -17,7 +17,7 @@ It looks there only once the call has a thread, or guesses would become cheap. W
 
 **Second fix.** A right password that has waited for over half a second counts like [a waiting renewal](../renewals-under-overload.md): its member tells the leader, who ends leases that much later. Clients may give up and
 try again, so the member tells of the whole time for which callers have been giving up, to at most 30 s, if that is longer.
-We first counted from when the line formed, and a tester showed that a few clients with a stale password then put off every lease by 30 s. A wrong password tells of nothing. Of 400 leases with different passwords, 329 ended before, and none after.
+We first counted from when the line formed, and a test of the fix showed that a few clients with a stale password then put off every lease by 30 s. A wrong password tells of nothing. Of 400 leases with different passwords, 329 ended before, and none after.
 
 **Its cost.** A dead holder's lock lasts longer by that wait. A client that counts its lease down by its own clock, as etcd's Go client does, can still give it up.
 

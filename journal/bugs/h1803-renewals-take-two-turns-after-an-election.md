@@ -1,6 +1,6 @@
 # H1803: renewals took several turns after an election
 
-**Status: fixed.** A tester found it in the new [turns for renewals](../renewals-under-overload.md). No release has it.
+**Status: fixed.** A test of the fix found it in the new [turns for renewals](../renewals-under-overload.md). No release has it.
 
 **How it showed.** The leader died, and three of five members were left. Renewals then waited longer than in 0.3. The cluster ended no lease, but a client gives up one that is not renewed in time.
 

@@ -28,7 +28,7 @@ In the last run over a hundredth of the renewals waited for more than the 30 s b
 
 That limit keeps a flood from holding a dead holder's lock for ever. But it also ends a lease whose renewal was sent in time, which is a wrong answer, and a late lock is not.
 
-**We removed it,** reasoning that a member tells only of real waits in bounded lines. A tester showed that to be wrong. A stream that is never read to its end seems to have waited since it began, so one busy client kept every lock
+**We removed it,** reasoning that a member tells only of real waits in bounded lines. A test of the fix showed that to be wrong. A stream that is never read to its end seems to have waited since it began, so one busy client kept every lock
 for as long as it liked. Many such streams can also make the real wait as long as they like.
 
 **It is now two minutes,** which is enough for a million leases at the lowest rate in the table. Of that, at most 30 s may be the guess of how long a request lay unread. A word holds for at most 10 s, so locks are released that soon after an overload.
